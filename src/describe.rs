@@ -69,5 +69,8 @@ pub fn picture(exposure: &ExposureView) -> String {
         let bar = "#".repeat((usize::from(shares) * BAR_WIDTH).div_ceil(usize::from(z).max(1)));
         picture += &format!("\n  {name:width$} {bar:.<BAR_WIDTH$}| {shares:>2} of {z}");
     }
+    if let sharings @ 2.. = exposure.sharings.iter().map(|alike| alike.count).sum::<u32>() {
+        picture += &format!("\nIts pieces and rescues are {sharings} sharings, each with its own key and cap.");
+    }
     picture
 }

@@ -80,7 +80,9 @@ fn show_message(message: &Message) -> Result<()> {
     }
     match &message.exposure {
         Some(exposure) => say!("{}", describe::picture(exposure)),
-        None if message.state == State::Held => say!("It went sealed, in a parcel whose ledger is in the audit."),
+        None if message.state == State::Held || message.after_ms.keyed.is_some() => {
+            say!("It went sealed, in a parcel whose ledger is in the audit.")
+        }
         None => say!("This office has no record of any share of it leaving."),
     }
     Ok(())

@@ -269,7 +269,7 @@ impl Reader {
                 return self.clear_drafts(&turn).map(|()| items);
             }
             let taken = match &self.mode {
-                Mode::Files(folder) => notes.while_saving(|| self.save(folder, items, &turn, &notes)),
+                Mode::Files(folder) => notes.while_saving(items, |items| self.save(folder, items, &turn, &notes)),
                 _ => self.pipe(&items[0], &turn, &notes).map(|()| items),
             };
             if !taken.as_ref().is_err_and(has_gone) || std::mem::replace(&mut is_second_look, true) {

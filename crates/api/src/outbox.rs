@@ -6,6 +6,7 @@
 pub mod audience;
 pub mod bulletins;
 pub mod bundles;
+mod exposure;
 pub mod messages;
 mod old_files;
 pub mod room;

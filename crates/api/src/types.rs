@@ -114,6 +114,18 @@ pub struct ExposureView {
     pub k: u16,
     pub worst_coalition: u16,
     pub by_operator: Vec<OperatorShares>,
+    /// The audit lists the ledgers themselves instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sharings: Vec<SharingView>,
+}
+
+/// So many of a message's sharings have these figures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharingView {
+    pub z: u16,
+    pub k: u16,
+    pub worst_coalition: u16,
+    pub count: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

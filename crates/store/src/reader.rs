@@ -149,6 +149,10 @@ impl Reader {
     }
 
     pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {
+        Ok(self.sent_or_piece(id)?.filter(|row| !row.is_inner_piece()))
+    }
+
+    pub fn sent_or_piece(&self, id: MessageId) -> Result<Option<SentRow>> {
         let _snapshot = self.db.unchecked_transaction()?;
         let row = match self.db.sent(id)? {
             Some(row) => Some(self.db.view_of(row)?),
@@ -157,7 +161,7 @@ impl Reader {
         if row.is_none() {
             self.db.fail_unless_all_ids_are_known()?;
         }
-        Ok(row.filter(|row| !row.is_inner_piece()))
+        Ok(row)
     }
 
     /// Whether the store has gone back since that incarnation gave a message this order, and so gives the order out again.
@@ -239,6 +243,20 @@ impl Reader {
             .find(|message| message.row.id == of.id)
             .map(|message| message.ledgers.clone())
             .unwrap_or_default())
+    }
+
+    /// The same for each piece of a file, in order.
+    pub fn ledgers_of_all_pieces(&self, of: &SentRow) -> Result<Vec<LedgerRow>> {
+        let mut ledgers = Vec::new();
+        for behind in (1..=of.piece.map_or(0, |last| last.index)).rev() {
+            let id = MessageId { seq: of.id.seq - u64::from(behind), ..of.id };
+            let unpacked = self.last_unpacked.borrow().iter().find(|it| it.row.id == id).map(|it| it.row.clone());
+            if let Some(piece) = if unpacked.is_some() { unpacked } else { self.sent_or_piece(id)? } {
+                ledgers.extend(self.ledgers(&piece)?);
+            }
+        }
+        ledgers.extend(self.ledgers(of)?);
+        Ok(ledgers)
     }
 
     pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {

@@ -217,6 +217,7 @@ impl Tables for Commit<'_> {
         let Some((first, (_, keying))) = keyed.first() else { return Ok(()) };
         let ledger = ledger_number(&first.message);
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
+        let mut parts = Vec::with_capacity(keyed.len());
         for (mut row, (nth, Keying { sharing, shape, key, .. })) in keyed {
             self.note_outgoing(&row.message);
             self.time_keying(&mut row);
@@ -238,8 +239,9 @@ impl Tables for Commit<'_> {
                 patch_key_at: None,
             });
             self.rewrite(&row)?;
+            parts.push(row.message);
         }
-        Ok(())
+        parts.iter().try_for_each(|part| self.time_keying_of_whole(part))
     }
 
     fn insert_patch(&mut self, mut row: OutboxRow, patch: &PatchKeying) -> Result<()> {

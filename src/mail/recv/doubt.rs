@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 pub fn refuse_any<'a>(in_doubt: impl Iterator<Item = &'a Item>) -> Result<()> {
@@ -20,7 +21,7 @@ pub fn refuse_any<'a>(in_doubt: impl Iterator<Item = &'a Item>) -> Result<()> {
 }
 
 const PREFIX: &str = "piping-";
-/// The note of a reader that saves files, whose own list says what it has handed over.
+/// The note of a reader that saves files, which names those that it may have handed over.
 const SAVER: &str = "piping-to-files";
 
 /// Empty files in the office's folder, each from before a message is written to a pipe until it is collected.
@@ -55,19 +56,27 @@ impl<'a> PipeNotes<'a> {
     }
 
     /// Keyed, since an id names its sender.
-    fn stem(client: &Client, item: &Item) -> PathBuf {
+    fn name(client: &Client, item: &Item) -> String {
         let name = blake3::derive_key("splitmesh piping", format!("{} {}", client.token, item.entry.id).as_bytes());
-        client.dir.join(format!("{PREFIX}{}", hex::encode(&name[..16])))
+        hex::encode(&name[..16])
+    }
+
+    fn stem(client: &Client, item: &Item) -> PathBuf {
+        client.dir.join(format!("{PREFIX}{}", Self::name(client, item)))
     }
 
     pub fn has(&self, item: &Item) -> bool {
         self.abandoned.contains(&Self::stem(self.client, item))
     }
 
-    /// Without waiting for any reader. One that saves files does not note which.
+    /// Without waiting for any reader.
     pub fn may_have_handed_over(client: &Client, item: &Item) -> bool {
-        let stems = [Self::stem(client, item), client.dir.join(SAVER)];
-        Self::all(client).any(|note| stems.contains(&note.with_extension("")))
+        // A full disk or a power cut can leave a part of the list.
+        let lacks_it = |names: String| names.ends_with('\n') && !names.contains(&Self::name(client, item));
+        Self::all(client).any(|note| match note.with_extension("") {
+            stem if stem == client.dir.join(SAVER) => !fs::read_to_string(note).is_ok_and(lacks_it),
+            stem => stem == Self::stem(client, item),
+        })
     }
 
     /// Others wait for the note while the file that this gives is open.
@@ -77,10 +86,12 @@ impl<'a> PipeNotes<'a> {
     }
 
     /// Has the next reader wait until `work` has ended.
-    pub fn while_saving<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    pub fn while_saving<T>(&self, items: Vec<Item>, work: impl FnOnce(Vec<Item>) -> Result<T>) -> Result<T> {
         let path = self.client.dir.join(format!("{SAVER}.{:016x}", self.own));
-        let _lock = Self::create_locked(&path, || Ok(()))?;
-        let outcome = work();
+        let note = Self::create_locked(&path, || Ok(()))?;
+        let names: Vec<_> = items.iter().map(|item| Self::name(self.client, item)).collect();
+        let _ = note.as_ref().map(|mut note| writeln!(note, "{}", names.join(" ")));
+        let outcome = work(items);
         let _ = fs::remove_file(path);
         outcome
     }

@@ -1,4 +1,3 @@
-# Expected to fail: `worst_coalition` reads
 """`worst_coalition` is "the most shares that any coalition can see over all attempts" (docs/api.md).
 
 A message is delivered. The root then records that two operators have one owner, and the audit names that message as a

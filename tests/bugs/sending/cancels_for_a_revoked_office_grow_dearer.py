@@ -1,4 +1,3 @@
-# Expected to fail: each cancel of mail for a revoked office costs more
 """A backlog for a revoked office is cancelled, as the guide advises for a full outbox. Each cancel has the store read
 all the mail that was cancelled before it, so the work grows with the square of the backlog. It compares processor time,
 which a busy machine changes little. Control: that office is only switched off.

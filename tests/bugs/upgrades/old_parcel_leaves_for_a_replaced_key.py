@@ -1,4 +1,3 @@
-# Expected to fail: sealed to the replaced key reached the mailbox
 """Promise: "No parcel leaves for a mailbox once its addressee's key is known to be revoked or replaced"
 (docs/internals/mailbox-protocol.md).
 

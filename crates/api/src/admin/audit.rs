@@ -33,8 +33,8 @@ pub struct AuditQuery {
 
 pub async fn export(api: App, access: Access, Query(query): Query<AuditQuery>) -> Result<Response> {
     access.require_all_channels()?;
-    let after =
-        query.after.map(|after| messages::order_of(&api, &after, |id| messages::row(&api, id))).transpose()?.flatten();
+    let row = |id| api.office.reader().sent_or_piece(id)?.ok_or_else(|| messages::unknown(id));
+    let after = query.after.map(|after| messages::order_of(&api, &after, row)).transpose()?.flatten();
     listing::respond("ledgers", Ledgers { api: api.0, lists_gaps: query.gaps }, after, query.limit).await
 }
 
@@ -153,7 +153,7 @@ impl Source for Ledgers {
             }
             listed => listed.map(|rows| (listing::resume_after(&rows, asked, |row| row.order), rows))?,
         };
-        for (row, view) in rows.iter().zip(messages::views(&self.api, &rows).await?) {
+        for (row, view) in rows.iter().zip(messages::views_of_rows_alone(&self.api, &rows).await?) {
             items.extend(self.entry(row, view, &totals)?.map(|entry| (row.order, Item::Ledger(entry.into()))));
         }
         Ok(Page { items: items.into_values().collect(), resume_after })

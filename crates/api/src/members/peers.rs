@@ -186,6 +186,25 @@ fn own_activities(office: &Office, ids: &[(MessageId, Priority)]) -> Vec<Activit
 
 /// Each from the member that holds its conversation.
 pub async fn activities(api: &Api, ids: Vec<(MessageId, Priority)>) -> Result<Vec<Activity>> {
+    let mut activities = ask_owners(api, ids.clone()).await?;
+    // A mailbox's budget is known only to the conversation with it, which another member may hold.
+    let by_mailbox = |(place, (id, priority)): (usize, (MessageId, _))| {
+        let is_away = matches!(activities[place], Activity::Waiting(Reason::RecipientUnreachable));
+        let mailbox = api.office.roster().mailbox(id.to).filter(|_| is_away)?.office();
+        Some((place, (MessageId { to: mailbox, seq: u64::MAX, ..id }, priority)))
+    };
+    let (places, parcels): (Vec<_>, Vec<_>) = ids.into_iter().enumerate().filter_map(by_mailbox).unzip();
+    if api.office.peers.is_some() && !places.is_empty() {
+        for (place, parcel) in places.into_iter().zip(ask_owners(api, parcels).await?) {
+            if matches!(parcel, Activity::Waiting(Reason::RecipientBudgetSpent)) {
+                activities[place] = Activity::Waiting(Reason::MailboxFull);
+            }
+        }
+    }
+    Ok(activities)
+}
+
+async fn ask_owners(api: &Api, ids: Vec<(MessageId, Priority)>) -> Result<Vec<Activity>> {
     let asked = ids.clone();
     let mut activities = api.office.ask(move |office, _, _| own_activities(office, &asked)).await?;
     let Some(peers) = &api.office.peers else { return Ok(activities) };

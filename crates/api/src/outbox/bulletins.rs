@@ -391,7 +391,7 @@ pub async fn report(
     let rows = rows(&api, &access, &id)?;
     let mut report = BulletinReport { id, bytes: rows[0].bytes(), counts: Default::default(), recipients: Vec::new() };
     for page in rows.chunks(PAGE) {
-        for message in messages::views(&api, page).await? {
+        for message in messages::views_of_rows_alone(&api, page).await? {
             *report.counts.entry(message.state).or_default() += 1;
             let (to, id, state, reason) = (message.to, message.id, message.state, message.reason);
             report.recipients.push(BulletinRecipient {

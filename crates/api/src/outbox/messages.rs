@@ -1,22 +1,20 @@
 //! The state of messages that this office has accepted.
 
-use super::{old_files, room, send};
+use super::{exposure, old_files, room, send};
 use crate::access::Access;
 use crate::access::tokens::Way;
 use crate::error::{Error, Result};
 use crate::http::listing::{self, Order, Page, Source};
 use crate::http::long_poll::LongPoll;
 use crate::http::params::{self, Channel, Id, Query, Seconds};
-use crate::types::{Code, ExposureView, Message, Messages, OperatorShares, State};
+use crate::types::{Code, Message, Messages, State};
 use crate::{Api, App};
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::{select_all, try_join_all};
 use serde::Deserialize;
-use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{Command, Progress};
 use splitmesh_protocol::{Activity, MessageId};
-use splitmesh_roster::Roster;
 use splitmesh_sharing::Envelope;
 use splitmesh_store::{Filter, SentRow, Stage};
 use std::num::NonZeroUsize;
@@ -31,13 +29,6 @@ fn stage(state: State) -> Stage {
         State::Rejected => Stage::Rejected,
         State::Failed => Stage::Failed,
     }
-}
-
-fn exposure_view(exposure: &Exposure, roster: &Roster) -> ExposureView {
-    let by_operator = (exposure.by_operator.iter())
-        .map(|&(id, shares)| OperatorShares { operator: crate::admin::roster::operator_name(roster, id), shares })
-        .collect();
-    ExposureView { z: exposure.z, k: exposure.k, worst_coalition: exposure.worst_coalition, by_operator }
 }
 
 type StateAndReason = (State, Option<&'static str>);
@@ -81,7 +72,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
         reason: reason.map(str::to_owned).or_else(|| row.rejection.clone()),
         maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
         copy_erased: false,
-        exposure: row.exposure.as_ref().map(|exposure| exposure_view(exposure, &api.office.roster())),
+        exposure: exposure::as_keyed(api, row),
         bytes: row.bytes(),
         filename,
         content_type,
@@ -98,6 +89,19 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
 }
 
 pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
+    let mut views = views_of_rows_alone(api, rows).await?;
+    for (view, row) in views.iter_mut().zip(rows) {
+        view.exposure = exposure::of_message(api, row);
+        // It may have had hundreds of ledgers to read.
+        if row.is_file() {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(views)
+}
+
+/// Reads no ledgers, so each has the exposure that was stored with its first key.
+pub async fn views_of_rows_alone(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
     let each = rows.iter().zip(states(api, rows).await?).zip(api.office.sent_envelopes(rows).await);
     Ok(each.map(|((row, state), envelope)| message(api, row, state, envelope)).collect())
 }
@@ -106,7 +110,7 @@ pub fn row(api: &Api, id: MessageId) -> Result<SentRow> {
     api.office.reader().sent(id)?.ok_or_else(|| unknown(id))
 }
 
-fn unknown(id: MessageId) -> Error {
+pub fn unknown(id: MessageId) -> Error {
     Error::new(Code::UnknownMessage, format!("this office has no record of sending {id}"))
 }
 

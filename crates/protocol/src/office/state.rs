@@ -299,7 +299,7 @@ impl Office {
         match &task {
             Task::Apply(Command::Deliver { content, .. }) => {
                 self.inbound.on_delivery(number, inbox_disk_for(content.body.len()));
-                self.counters.messages_received += 1;
+                self.counters.messages_received += u64::from(content.envelope.piece.is_none_or(|it| it.is_last()));
             }
             Task::Apply(Command::Refill { content, .. }) => {
                 self.inbound.on_delivery(number, inbox_disk_for(content.body.len()));

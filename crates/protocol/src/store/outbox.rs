@@ -44,7 +44,8 @@ pub fn key<T: Tables>(
         keyed.push((row, (nth, keying)));
     }
     let Some(first) = keyed.first().map(|(row, _)| *row.borrow()) else { return Ok(Vec::new()) };
-    let messages = keyed.len() as u64;
+    let counts = |row: &Outgoing| row.rescues > 0 || row.piece.is_none_or(|piece| piece.index == 0);
+    let messages = keyed.iter().filter(|(row, _)| counts(row.borrow())).count() as u64;
     tables.insert_keyings(keyed, exposure)?;
     Ok(count_keying(tables, first, messages))
 }

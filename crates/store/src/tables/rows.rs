@@ -223,6 +223,10 @@ impl SentRow {
         self.piece.is_some_and(|piece| !piece.is_last())
     }
 
+    pub fn is_file(&self) -> bool {
+        self.piece.is_some_and(|piece| piece.is_last())
+    }
+
     pub fn bytes(&self) -> u32 {
         self.piece.filter(|piece| piece.is_last()).map_or(self.bytes, |piece| piece.file_len)
     }

@@ -1,9 +1,9 @@
 //! How long each sent message took, for people and metrics. Nothing is decided by it.
 
 use super::rows::{OutboxRow, Stage};
-use crate::Commit;
+use crate::{Commit, Result};
 use serde::{Deserialize, Serialize};
-use splitmesh_protocol::store::{Outgoing, Progress, Reason};
+use splitmesh_protocol::store::{Carriage, Outgoing, Progress, Reason};
 use splitmesh_protocol::{MessageId, Time};
 
 /// Milliseconds from a message's acceptance until its sender's store recorded each step.
@@ -52,7 +52,21 @@ impl Commit<'_> {
         }
     }
 
-    pub(crate) fn time_progress(&mut self, row: &mut OutboxRow) -> crate::Result<()> {
+    /// A piece or a parcel has got its first key. Clients see only the row of the message that it belongs to.
+    pub(crate) fn time_keying_of_whole(&mut self, part: &Outgoing) -> Result<()> {
+        let (queue, position) = match part.carriage {
+            Carriage::CopyOf(queue, position) => (queue, position),
+            _ if part.is_inner_piece() => (part.queue(), part.file_positions().end - 1),
+            _ => return Ok(()),
+        };
+        let whole = self.store.db.queued(queue, position..position + 1, 1)?.pop();
+        let Some(mut whole) = whole.filter(|row| row.times == Times::default()) else { return Ok(()) };
+        self.time_keying(&mut whole);
+        self.rewrite(&whole)?;
+        self.time_keying_of_whole(&whole.message)
+    }
+
+    pub(crate) fn time_progress(&mut self, row: &mut OutboxRow) -> Result<()> {
         let (age, stage, Outgoing { id, progress, stream, .. }) = (self.age_ms(row), row.stage(), row.message);
         let is_taken = matches!(stage, Stage::Collected | Stage::Rejected);
         let arrives = (is_taken || stage == Stage::Delivered) && row.times.delivered.is_none();

@@ -1,0 +1,48 @@
+//! How much of a message a coalition can see, over all its pieces and rescues, and by the rules of today.
+
+use crate::Api;
+use crate::admin::roster::operator_name;
+use crate::types::{ExposureView, OperatorShares, SharingView};
+use splitmesh_flow::Exposure;
+use splitmesh_roster::Roster;
+use splitmesh_store::SentRow;
+use std::collections::BTreeMap;
+
+/// If a ledger cannot be read, it has only the figures that were stored with the first key.
+pub fn of_message(api: &Api, row: &SentRow) -> Option<ExposureView> {
+    if row.exposure.is_none() && !row.is_file() {
+        return None;
+    }
+    let ledgers = api.office.reader().ledgers_of_all_pieces(row).unwrap_or_default();
+    if ledgers.is_empty() {
+        return as_keyed(api, row);
+    }
+    let roster = api.office.roster();
+    view(&Vec::from_iter(ledgers.iter().map(|it| it.ledger.exposure(roster.rules()))), &roster)
+}
+
+/// For the row's first sharing alone, by the rules of that time.
+pub fn as_keyed(api: &Api, row: &SentRow) -> Option<ExposureView> {
+    Some(ExposureView { sharings: Vec::new(), ..view(row.exposure.as_slice(), &api.office.roster())? })
+}
+
+/// The first sharing stands for all, unless another is further past its cap.
+fn view(sharings: &[Exposure], roster: &Roster) -> Option<ExposureView> {
+    let worst = sharings.iter().rev().max_by_key(|it| it.worst_coalition.saturating_sub(it.z))?;
+    let (mut most, mut alike) = (BTreeMap::<_, u16>::new(), BTreeMap::<_, u32>::new());
+    for Exposure { z, k, worst_coalition, by_operator } in sharings {
+        *alike.entry((*z, *k, *worst_coalition)).or_default() += 1;
+        for &(operator, shares) in by_operator {
+            most.entry(operator).and_modify(|most| *most = shares.max(*most)).or_insert(shares);
+        }
+    }
+    let named = |(id, shares)| OperatorShares { operator: operator_name(roster, id), shares };
+    let counted = |((z, k, worst_coalition), count)| SharingView { z, k, worst_coalition, count };
+    Some(ExposureView {
+        z: worst.z,
+        k: worst.k,
+        worst_coalition: worst.worst_coalition,
+        by_operator: most.into_iter().map(named).collect(),
+        sharings: alike.into_iter().map(counted).collect(),
+    })
+}

@@ -1,6 +1,6 @@
 # Reading the audit page by page gives 404 at a large file
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `GET /v1/audit[?after=&limit=]` (docs/api.md), where `after` is "A sent message's `cursor` or `id`" (openapi.json).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `export` in `crates/api/src/admin/audit.rs` looks the id up with `Reader::sent`, which hides inner pieces.
 
-**Fix to try.** Look it up with the pieces, as the list itself does.
+**Fix.** `after` is looked up among pieces too, as the list is.
 
 **Test.** `audit_paging_stops_at_a_file.py`

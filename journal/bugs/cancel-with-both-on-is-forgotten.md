@@ -1,6 +1,6 @@
 # A cancel does not stop held mail, if both offices are on when it is made
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Keep the sender on for a few seconds after a cancel" (docs/mailboxes.md). "A tombstone arrives before the mail that it withdraws" (docs/mailbox-protocol.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Depositor::step` (crates/protocol/src/mailbox/depositor.rs) seals tombstones only while the recipient is away. A recipient that is on gets only an offer. `Cursors::next_offered` (order/cursors/release.rs) stores a skip only at the head of the queue, and the offer is lost at the stop.
 
-**Fix to try.** Seal a tombstone for any withdrawn message that has a sealed copy, also if the recipient is on. Or store an offer's withdrawals ahead of the cursor, as `write_off_ahead` does.
+**Fix.** `Depositor::bury` seals a tombstone for any withdrawn message that has a sealed copy, whether or not its recipient answers. See [A cancel erases held mail](../cancels-erase-held-mail.md). The simulator's `cancels::while_both_are_on` goes through twelve cases. It caught our first version, which waited to hear which store the recipient was on: on a congested link that word came after the sender had gone.
+
+**What is left.** If the mailbox is off for as long as the sender stays, the recipient still forgets what the offer told it.
 
 **Test.** `cancel_with_both_on_is_forgotten.py`

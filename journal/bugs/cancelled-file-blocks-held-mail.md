@@ -1,6 +1,6 @@
 # After a held file that does not fit is cancelled, its sender's later held mail stays stuck
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** The README's cure for a held file without room is "Free room, or cancel it". "Mail arrives in the recipient's next shift" (docs/mailboxes.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Opener::held_up` (crates/protocol/src/mailbox/opener.rs) is cleared only by a tombstone, by damage or by room for the file. A skip under a direct offer leaves it, so `take_mailbox_with_room` (conversation/receive/mailbox.rs) never lets the mailbox's stream go on. From the code, the file's deadline does not clear it either, and a restart of the recipient does.
 
-**Fix to try.** Keep the place and deadline in `held_up`. End the wait when the cursor has passed that place, or the deadline has passed.
+**Fix.** What waits is stored with its place and its deadline, and `Waiting::is_over` looks at both on every step. The cancel now also brings a tombstone, which ends the wait too.
 
 **Test.** `cancelled_file_blocks_held_mail.py`

@@ -1,6 +1,6 @@
 # A cancelled file still crosses the recipient's link, and later notes wait behind it
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** A cancelled message is "given up, and sent no more" (docs/api.md). An office that is on for 30 s, and "as long as its mail needs on its link", gets its mail in that shift (docs/mailboxes.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** A tombstone is sealed for the recipient, so the mailbox does not know what it withdraws. All of one sender's parcels of a priority are one stream (`Office::take_parcels`, crates/protocol/src/office/mailbox.rs). The recipient learns that a parcel is dead only by fetching it. From the code, mail that is past its deadline, or has gone directly, is kept and sent in the same way.
 
-**Fix to try.** Let the sender tell the mailbox which of its parcels to erase. Give each parcel its message's deadline at the mailbox.
+**Fix.** The tombstone lists labels, and the mailbox erases those parcels. See [A cancel erases held mail](../cancels-erase-held-mail.md).
+
+**What is left.** Mail that has gone directly, or whose deadline passes while its sender is off, is still passed on and dropped. So are parcels that 0.6 sealed.
 
 **Test.** `cancelled_file_still_crosses.py`

@@ -1,6 +1,6 @@
 # One large message that did not fit stops its sender's notes for good, also after it has failed
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "A recipient takes no more from a sender whose uncollected mail would exceed the disk that is still free" and "Why mail always moves" (docs/protocol.md). Mail "resumes within 2 s of there being room" (docs/limits.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Receiver::wait_for_room` (crates/protocol/src/conversation/receive/files.rs) sets `full` with that message's size. Only `Receiver::step` (receive/mod.rs) clears it, once that size would fit. Nothing notices that the message is no longer owed. A file's piece has such a check, in `piece_waits`.
 
-**Fix to try.** Keep the place of the message in `full`, and clear it when an offer no longer owes that place.
+**Fix.** Every message without room now waits as a file's piece did, with its place, and the wait ends when that is no longer next. `full_from` is worked out from those for each ack. A message that no collecting could make room for holds up only its own channel.
+
+**Cost.** A sender that restarts sends one window again before it hears that there is no room.
 
 **Test.** `cancelled_message_keeps_recipient_full.py`

@@ -8,6 +8,6 @@
 
 **Cause.** Cancelled mail that never left stays unsettled, as `Withheld`, until its deadline. Each cancel clears `ask_store_at_s` (`Queue::on_withdrawn`, `crates/protocol/src/conversation/send/queue.rs`). `on_recipient_revoked` then has the store read every such row again, and `Verdict::Unknowable` changes none of them.
 
-**Fix to try.** Ask at once only about the newly withdrawn positions, and leave withheld rows out.
+**Fix.** A cancel has the store look only at the newly withdrawn positions. It looks at all of them once a minute, as before.
 
-**Open.** `sending/cancels_for_a_revoked_office_grow_dearer.py` is expected to fail.
+**Test.** `sending/cancels_for_a_revoked_office_grow_dearer.py`.

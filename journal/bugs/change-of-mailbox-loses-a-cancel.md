@@ -1,6 +1,6 @@
 # A cancel does not stop held mail, once the delegate has allowed the recipient a new mailbox
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** As in 1. "To change mailbox, repeat the steps with the new one" (docs/mailboxes.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** Step 1 takes the place of the old grant (`sign_allowed_mailbox`, crates/roster/src/claims/mailboxes.rs). `route` (crates/protocol/src/mailbox/depositor.rs) then has no mailbox, so no tombstone is sealed. The old mailbox still passes on what it holds. From the code, no new mail can be held either, until the office's next shift.
 
-**Fix to try.** Let the old mailbox serve until the office has named the new one. Or let a mailbox take tombstones for any office for which it still holds mail.
+**Fix.** The tombstone goes to the mailbox that the recipient names, allowed or not, and a mailbox takes it for any office for which it holds that sender's mail. We did not let the old mailbox go on serving: the delegate may have replaced it because it is not trusted.
+
+**What is left.** Until the recipient names the new mailbox, the mail reads `waiting`. After that the tombstone goes only to the new one, so a copy that the old one still has can arrive first. Switching the old one off prevents that.
 
 **Test.** `change_of_mailbox_loses_a_cancel.py`

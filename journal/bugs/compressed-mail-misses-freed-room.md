@@ -1,6 +1,6 @@
 # Compressed mail makes a nearly empty disk read `recipient_full`, and more disk does not end that
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** Mail that waits as `recipient_full` "resumes within 2 s of there being room" (docs/limits.md). "Free space in any other way: the office resumes by itself within seconds" (docs/store.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Cursors::deliver` (crates/protocol/src/order/cursors.rs) counts a message at its expanded length. `RoomReporter::is_short` (office/inbox_room.rs) goes by the stored bytes. So the store thinks that nobody can be waiting, and stops measuring the disk. By the code, an idle store next wakes in an hour.
 
-**Fix to try.** Count uncollected mail by its stored length, as the comment in crates/sharing/src/compression.rs says. Or have the store measure while any conversation `is_full`.
+**Fix.** A message counts by its stored length. A file's pieces still count by the length that the file announces, so `RoomReporter::is_short` now allows for that too.
+
+**Cost.** A sender may leave more compressed mail uncollected.
 
 **Test.** `compressed_mail_misses_freed_room.py`

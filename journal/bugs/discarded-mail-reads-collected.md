@@ -1,6 +1,6 @@
 # A note that is discarded unread reads `collected` at its sender
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `--discard ID` "removes one message unread. Its sender sees `rejected`, or `collected` if a `recv` that was cut off may have handed it over" (docs/cli.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `PipeNotes::may_have_handed_over` in src/mail/recv/doubt.rs. Any `piping-to-files.*` note puts every message in doubt, also a living saver's, and one for another channel.
 
-**Fix to try.** Have `discard` take the turn, or wait for a locked note. Put a keyed hash of the saver's channel in the note's name.
+**Fix.** The saver's note names the messages of its batch, by the keyed hashes that other notes have as names. A note that is empty or cut short still puts all in doubt.
 
 **Test.** `discarded_mail_reads_collected.py`

@@ -1,6 +1,6 @@
 # After a merger, `exposure` still says that the worst coalition is within the cap
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `worst_coalition` is "the most shares that any coalition can see over all attempts" (docs/api.md). `status ID` says "The most that each can ever see".
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Transfer::on_split` (crates/protocol/src/conversation/send/transfer.rs) stores the figure at keying. `exposure_view` (crates/api/src/outbox/messages.rs) has the present roster, and uses it only for names.
 
-**Fix to try.** Work it out when it is read, from the ledger and the present rules, as the audit does.
+**Fix.** It is worked out when it is read, from the ledgers and the present rules. See [What a message's row says](../one-row-for-a-message.md).
 
 **Test.** `exposure_hides_a_merger.py`

@@ -1,6 +1,6 @@
 # A large file's `exposure` leaves out an operator that carried its shares
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `exposure` is "over all attempts", and only a rescue is said not to count (docs/api.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `view_of` (crates/store/src/tables/files.rs) shows the first piece's figures until the last is keyed, and then only the last's.
 
-**Fix to try.** Give each operator's most over all pieces and rescues.
+**Fix.** `by_operator` has each operator's most in any piece or rescue. See [What a message's row says](../one-row-for-a-message.md).
 
 **Test.** `exposure_of_a_file_omits_operators.py`

@@ -1,6 +1,6 @@
 # One waiting file counts as many undelivered messages
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "A file of up to 2 GiB is one message" (docs/api.md). "No client sees the others" (docs/protocol.md, of its pieces). The metric's help is "Messages neither delivered nor failed".
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Queue::undelivered` in `crates/protocol/src/conversation/send/queue.rs` counts positions. `outbox_messages` leaves inner pieces out, and this does not. The fleet view takes the same figure.
 
-**Fix to try.** Keep the inner pieces' positions in the queue, or count undelivered messages in the store.
+**Fix.** A queue knows which of its positions are inner pieces, and leaves them out. The counters of keyed and received messages count a file once too.
 
 **Test.** `file_counts_as_its_pieces.py`

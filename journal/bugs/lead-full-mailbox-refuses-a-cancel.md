@@ -15,4 +15,10 @@ and sealed it again only with its next round of inquiries.
 
 **Rejected.** Burying all withdrawn mail again at each refusal needs no new row. But the repeats would take the room that the refused tombstones wait for.
 
-**What is left.** A mailbox whose disk is full refuses everything. If the sender goes off meanwhile, the message can arrive. It reads `overdue` until then, and `delivered` after.
+## With a full disk
+
+**How it showed.** A mailbox with 50 MiB free, or none, refused the tombstone. The sender went off, and the message arrived.
+
+**Fix.** The mailbox erases the message, which needs no room. See [A cancel erases held mail](../cancels-erase-held-mail.md). A tombstone that has erased something may also use the room that is kept for keys. Letting every tombstone use it would let any sender wedge the mailbox.
+
+**Test.** `mailboxes/full_disk_refuses_a_cancel.py`, and the simulator's `cancels::while_the_mailbox_takes_nothing`.

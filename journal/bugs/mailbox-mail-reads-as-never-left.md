@@ -1,6 +1,6 @@
 # `status` says that no share has left, of mail that a mailbox had or has delivered
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `status ID` shows a message's "shares against the cap" (docs/cli.md). "The sender's audit has the sharing of the first leg" (docs/mailboxes.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `show_message` (src/inspect/status.rs) knows that a message was sealed only while its state is `held`.
 
-**Fix to try.** Give such a message the `exposure` of its parcel, or a field that says that it was sealed.
+**Fix.** Keying a parcel sets its message's `after_ms.keyed`, and `status` goes by that. See [What a message's row says](../one-row-for-a-message.md).
+
+**What is left.** Mail that 0.6 sealed has no such time.
 
 **Test.** `mailbox_mail_reads_as_never_left.py`

@@ -1,6 +1,6 @@
 # An office of members blames the recipient when the mailbox's budget is spent
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `mailbox_full`: "The mailbox has no room for this sender, or its monthly budget is spent" (docs/mailboxes.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Office::mailbox_has_budget` (crates/protocol/src/office/input.rs) looks only at this member's conversations. Another member may hold the one with the mailbox.
 
-**Fix to try.** Ask the member that holds the mailbox's conversation, or put that word in the log.
+**Fix.** For mail whose recipient is away, `activities` also asks the member that holds the conversation with its mailbox.
+
+**Cost.** A second question among the members, for such mail only.
 
 **Test.** `members_miss_a_mailboxs_budget.py`

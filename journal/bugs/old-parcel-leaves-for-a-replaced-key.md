@@ -8,6 +8,10 @@
 
 **Cause.** bd698029 missed this case. Such a parcel names no key, so `Addressee::has_ended` is false once there is a successor. Its message has settled, so nothing recalls it.
 
-**A fix to try.** Withdraw a mail parcel that names no key if its message has settled, or its addressee has ever had another key.
+**Fix.** Mail that names no key counts as sealed to an ended one if its addressee has ever had another key. If its message is still owed, it is sealed again.
 
-**Test.** `upgrades/old_parcel_leaves_for_a_replaced_key.py`. The bug is open.
+**Cost.** A parcel that 0.6 sealed for a successor's present key is sealed once more.
+
+**What is left.** A receipt names no key either, and one from 0.6 can hold a rejection's words. It cannot be told from a new one, so it still leaves.
+
+**Test.** `upgrades/old_parcel_leaves_for_a_replaced_key.py`.

@@ -1,6 +1,6 @@
 # After a piece of a file is refused, a note that fits the mailbox reads `mailbox_full` for over 15 minutes
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `mailbox_full`: "The mailbox has no room for this sender". "The sender tries again by itself, at least every 15 minutes for small mail" (docs/mailboxes.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Pace::on_refused` (crates/protocol/src/mailbox/pace.rs) pauses the whole priority for as long as the refused bytes take at 32 kbit/s. That is 17 minutes for a piece, and 35 for a message of 8 MiB.
 
-**Fix to try.** Pause only the refused stream, or only mail that is at least as large as what was refused.
+**Fix.** A refusal is kept for its own stream, with the message that was refused, and counts only while that still needs a copy. So a cancel ends it too. Each stream's pause grows with the number of refused streams, which keeps all that is sent in vain at 32 kbit/s.
+
+**Cost.** Each channel is tried twice before it pauses. While another channel's mail is on its way to the mailbox, refused mail reads `recipient_unreachable`.
 
 **Test.** `refused_file_holds_up_notes.py`

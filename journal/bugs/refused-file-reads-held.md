@@ -1,6 +1,6 @@
 # A file that its mailbox refuses reads `held` for moments, and is sent again with little pause
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `held` means "The mailbox has it on disk", and "The sender may be switched off". With no room it reads `waiting`, `mailbox_full` (docs/mailboxes.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** The mailbox refuses a full piece and takes the short last one, which stands for the file. `end_deposit` (crates/protocol/src/store/outbox.rs) marks that as held before the recall is stored. `Pace::on_held` (mailbox/pace.rs) also clears the refusals, so the back-off starts anew. This follows up a lead of `ledger`.
 
-**Fix to try.** Call a file held only when all its pieces are. Ignore a `held` from a round that has been recalled.
+**Fix.** The store calls no message held while the one before it in its queue has been refused. That also covers a note behind a refused message, and a crash before the recall. A refusal is no longer cleared by any parcel that is held, but only by the refused one.
 
 **Test.** `refused_file_reads_held.py`

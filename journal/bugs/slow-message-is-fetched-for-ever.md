@@ -1,6 +1,6 @@
 # A message that fits is downloaded and dropped for ever, if it comes slowly
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "A recipient takes no more from a sender whose uncollected mail would exceed the disk that is still free, and says so" (docs/protocol.md). Arriving shares are not meant to count: the same bug was fixed for a file's pieces.
 
@@ -10,6 +10,6 @@
 
 **Cause.** The transfer's own share log takes about 17 MiB. `Cursors::lack` (crates/protocol/src/order/cursors/room.rs) adds `lent_disk` back only for a piece. So the whole message has no room and is dropped. That erases the log, `has_room_again` holds, and it is sent again.
 
-**Fix to try.** Add `lent_disk` to the room for a plain message too. Also for shares that were spilled.
+**Fix.** Messages and pieces both go by `room_at_rest`, which adds back what arriving shares have taken.
 
 **Test.** `slow_message_is_fetched_for_ever.py`

@@ -1,6 +1,6 @@
 # A file that is stopped halfway reads as if no share had ever left
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "`exposure` is null until the message has been split into shares", and `after_ms` has the time until it was `keyed` (docs/api.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `view_of` in `crates/store/src/tables/files.rs` borrows the first piece's exposure only while the file is on its way. The row that is kept is the last piece's, which was never keyed.
 
-**Fix to try.** Copy the exposure and the time to the last piece's row when the first piece is keyed.
+**Fix.** `exposure` comes from all pieces' ledgers, and the first piece that is keyed sets the file's `after_ms.keyed`. See [What a message's row says](../one-row-for-a-message.md).
 
 **Test.** `stopped_file_reads_never_keyed.py`

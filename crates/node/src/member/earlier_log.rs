@@ -224,7 +224,7 @@ impl Command {
                 let handling = match handling {
                     Handling::Opened | Handling::HandOver(..) => store::Handling::Opened,
                     Handling::Refuse => store::Handling::Refuse,
-                    Handling::Forward(draft, quota) => store::Handling::Forward(draft, quota, store::Labels::None),
+                    Handling::Forward(draft, quota) => store::Handling::ForwardUnlabelled(draft, quota),
                 };
                 New::TakeParcel { parcel: parcel.into(), rank, era, handling }
             }

@@ -247,6 +247,8 @@ pub enum Handling {
     /// It was for this office, and the commands before this one have acted on it.
     Opened,
     Refuse,
+    /// As `Forward`, in the logs of versions up to 0.6.
+    ForwardUnlabelled(Box<Draft>, u64),
     /// It goes into the outbox, if the parcels for its recipient then stay within so many bytes.
     Forward(Box<Draft>, u64, Labels),
 }
@@ -290,9 +292,9 @@ impl Command {
             Self::Deposit(_, parcels) => {
                 parcels.iter_mut().for_each(|(draft, _)| visit(Secret::Content(&mut draft.content)))
             }
-            Self::TakeParcel { handling: Handling::Forward(draft, ..), .. } => {
-                visit(Secret::Content(&mut draft.content))
-            }
+            Self::TakeParcel {
+                handling: Handling::Forward(draft, ..) | Handling::ForwardUnlabelled(draft, _), ..
+            } => visit(Secret::Content(&mut draft.content)),
             Self::PassParcel { content, .. } => visit(Secret::Content(content)),
             Self::BeginUpload { label: content, .. }
             | Self::Stage { piece: content, .. }
@@ -334,7 +336,9 @@ impl Command {
             Self::KeyPatch(_, patch) => patch.keys.as_bytes().len(),
             Self::PassParcel { content, .. } => content.body.len(),
             Self::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.content.body.len()).sum(),
-            Self::TakeParcel { parcel, handling: Handling::Forward(..), .. } => parcel.body_len as usize,
+            Self::TakeParcel { parcel, handling: Handling::Forward(..) | Handling::ForwardUnlabelled(..), .. } => {
+                parcel.body_len as usize
+            }
             _ => 0,
         }
     }

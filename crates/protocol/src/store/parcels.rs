@@ -110,6 +110,9 @@ pub fn take<T: Tables>(
     cursor.note_sharing(parcel.id.seq, tables.header(), context);
     let mut changes = match handling {
         Handling::Forward(draft, quota, labels) => hold(tables, context, parcel.id.from, draft, *quota, labels)?,
+        Handling::ForwardUnlabelled(draft, quota) => {
+            hold(tables, context, parcel.id.from, draft, *quota, &Labels::None)?
+        }
         Handling::Opened | Handling::Refuse => Vec::new(),
     };
     let is_refused = !matches!(changes.last(), Some(Change::Accepted(_))) && !matches!(handling, Handling::Opened);

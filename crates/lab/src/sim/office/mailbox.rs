@@ -14,7 +14,7 @@ impl Hoard {
     /// Keeps a copy of a parcel that is about to be stored, and with the given chance drops it or alters it.
     pub fn tamper(&mut self, context: &mut Context, command: &mut Command, chance: f64) {
         let Command::TakeParcel { handling, .. } = command else { return };
-        let Handling::Forward(draft, ..) = handling else { return };
+        let Handling::Forward(draft, _, labels) = handling else { return };
         self.0.push(Draft::clone(draft));
         if context.random.f64() >= chance {
             return;
@@ -23,7 +23,7 @@ impl Hoard {
             let mut bytes = draft.content.body.to_vec();
             let at = context.random.usize(..bytes.len());
             bytes[at] ^= 1 << context.random.u8(..8);
-            draft.content.body = bytes.into();
+            (draft.content.body, *labels) = (bytes.into(), Default::default());
             context.count("parcel altered by its mailbox");
         } else {
             *handling = Handling::Opened;

@@ -208,9 +208,7 @@ impl Outbox {
     /// Whether a mailbox may hold withdrawn mail that the recipient can open, and has had no tombstone for it.
     pub fn has_copies_to_bury(&self, cx: &Context) -> bool {
         let is_in_force = |round: Round| StoreId::in_roster(cx.links.roster(), cx.peer) == Some(round.route.recipient);
-        self.queues.iter().any(Queue::has_copies_to_bury)
-            && self.round().is_some_and(is_in_force)
-            && self.can_open_held()
+        self.queues.iter().any(Queue::has_copies_to_bury) && self.round().is_some_and(is_in_force)
     }
 
     pub fn note_asked(&mut self, header: &SealedHeader) {

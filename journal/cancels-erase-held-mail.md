@@ -13,7 +13,8 @@ They are in the command, since members' logs have no content.
 
 **What erasing broke.** The next parcel names the erased one as its predecessor. A recipient that restarted after the tombstone used to pass that position when the parcel came. Now a run that is written off at the cursor counts as passed.
 That is safe only once the queue has passed something, since an earlier queue's mail may still be missing. So a sender erases nothing in that one case: the first messages of a queue, with mail before and copies behind them.
-The simulator's `cancels` tests go through each place of the cancel and of the sender's restart.
+The simulator's `cancels` tests go through each place of the cancel and of either office's restart. They showed that exception to be too wide: with the recipient on and its link full, the copy got there before the tombstone.
+We first blamed a wait for the recipient's greeting, wrongly. Now the exception holds only while the recipient is away and no tombstone has been refused. Otherwise the cancel wins, and later mail may need one more shift.
 
 **A wrong step.** We first added the labels to `Handling::Forward`. The tail of a 0.6 member's log is read with today's commands, so that would have stopped such a mailbox for good. The old variant keeps its place.
 

@@ -10,7 +10,7 @@ Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Cause.** `Depositor::step` (crates/protocol/src/mailbox/depositor.rs) seals tombstones only while the recipient is away. A recipient that is on gets only an offer. `Cursors::next_offered` (order/cursors/release.rs) stores a skip only at the head of the queue, and the offer is lost at the stop.
 
-**Fix.** `Depositor::bury` seals a tombstone for any withdrawn message that has a sealed copy, whether or not its recipient answers. See [A cancel erases held mail](../cancels-erase-held-mail.md). The simulator's `cancels::while_both_are_on` goes through twelve cases. It caught our first version, which waited to hear which store the recipient was on: on a congested link that word came after the sender had gone.
+**Fix.** `Depositor::bury` seals a tombstone for any withdrawn message that has a sealed copy, whether or not its recipient answers. See [A cancel erases held mail](../cancels-erase-held-mail.md). The simulator's `cancels::while_both_are_on` goes through twelve cases.
 
 **What is left.** If the mailbox is off for as long as the sender stays, the recipient still forgets what the offer told it.
 

@@ -1,6 +1,6 @@
 //! A cancel stops held mail wherever the two offices are, and costs the mail around it nothing.
 
-use crate::mailboxes::{MAILBOX, await_held, recipient_away, shift, workload};
+use crate::mailboxes::{MAILBOX, await_held, day, recipient_away, shift, workload};
 use crate::support::*;
 use splitmesh_lab::workload::{Action, Node};
 
@@ -11,8 +11,8 @@ enum When {
     MailboxTakesNothing,
 }
 
-/// The first message takes the recipient more than one shift, so it restarts between a tombstone and what that withdraws.
-fn cancel_one_of_four(when: When, cancelled: usize, restart_before: usize) {
+/// The first message fills the recipient's link, so that one can restart between a tombstone and what that withdraws.
+fn cancel_one_of_four(when: When, cancelled: usize, restart_before: usize, recipient_restarts: bool) {
     let mut sim = recipient_away(&workload());
     let mut rows = Vec::new();
     for bytes in [1_000_000, 100, 100, 100] {
@@ -37,18 +37,28 @@ fn cancel_one_of_four(when: When, cancelled: usize, restart_before: usize) {
     sim.run_for(seconds(4));
     act(&mut sim, [Action::Stop(office(SENDER))]);
     shift(&mut sim, RECIPIENT, seconds(15));
+    if recipient_restarts {
+        act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    }
     assert!(rows_read(&sim).is_empty());
     sim.set_rates(Node::Office(RECIPIENT), 100.0, 100.0);
     shift(&mut sim, RECIPIENT, minutes(3));
-    // With no tombstone, what lay behind the cancelled message needs its sender again.
-    rows.truncate(if when == When::MailboxTakesNothing { cancelled } else { rows.len() });
-    assert_eq!(rows_read(&sim), rows, "{when:?}, message {cancelled}, a restart before {restart_before}");
+    let case = format!("{when:?}, message {cancelled}, a restart before {restart_before}, {recipient_restarts}");
+    // Without a tombstone to show its order, what lay behind the cancelled message needs its sender again.
+    let may_lose_tombstone = when == When::BothAreOn && cancelled == restart_before && recipient_restarts;
+    if when == When::MailboxTakesNothing || may_lose_tombstone {
+        assert!(rows_read(&sim).starts_with(&rows[..cancelled]), "{case}");
+        sim.configure(MAILBOX, |config| config.mailbox_quota_bytes = 1 << 30);
+        act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Start(office(MAILBOX))]);
+        (0..3).for_each(|_| day(&mut sim));
+    }
+    assert_eq!(rows_read(&sim), rows, "{case}");
     assert!(sim.breaches().is_empty());
 }
 
 fn cancel_each(when: When) {
     for (cancelled, restart_before) in (1..4).flat_map(|cancelled| (1..5).map(move |restart| (cancelled, restart))) {
-        cancel_one_of_four(when, cancelled, restart_before);
+        [false, true].into_iter().for_each(|also| cancel_one_of_four(when, cancelled, restart_before, also));
     }
 }
 
@@ -64,5 +74,5 @@ fn while_both_are_on() {
 
 #[test]
 fn while_the_mailbox_takes_nothing() {
-    (1..4).for_each(|cancelled| cancel_one_of_four(When::MailboxTakesNothing, cancelled, 4));
+    cancel_each(When::MailboxTakesNothing);
 }

@@ -87,7 +87,7 @@ impl Pace {
 
 #[derive(Default)]
 pub(super) struct Backoff {
-    refusals: u32,
+    pub refusals: u32,
     pub paused_until: Time,
 }
 

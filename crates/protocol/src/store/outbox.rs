@@ -434,6 +434,7 @@ fn end_deposit<T: Tables>(
     };
     // Its recipient could not use it without the one before it, which may be a piece of the same file.
     let before = tables.queued(queue, position.saturating_sub(1)..position, 1)?.pop().map(|row| *row.borrow());
+    let before = before.filter(|_| !tables.replays_earlier_version());
     let is_held =
         is_held && before.is_none_or(|it| (it.progress, it.carriage) != (Progress::Pending, Carriage::Lapsed));
     row.borrow_mut().carriage = if is_held { Carriage::Held } else { Carriage::Lapsed };

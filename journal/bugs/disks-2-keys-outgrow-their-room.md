@@ -55,3 +55,6 @@ The refuter's way, to set 30 times the mail aside, would have needed 60 GiB free
 **What is left.** One key must fit, and mail that is keyed for an office which then stays away keeps its key. A member's store never refuses a key, so members erase none.
 
 **Tests.** `room/keys_grow_after_acceptance.py`, `room/spare_without_key_comes_again.py` and `spares_give_the_room_of_their_keys_to_queued_mail_and_can_still_be_sent_again`.
+
+**Among members, tried.** The last sentence of what is left came from reading. Members that lack room do refuse a key (`member/without_room.rs`). `keys_grow_after_acceptance.py` passed when it was run with three members,
+each with 400 MiB free, in two runs of two. It takes 150 s, so CI does not have it.

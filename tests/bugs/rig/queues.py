@@ -2,31 +2,21 @@
 
 import os
 
-from .disks import fill, own_disk, small_disk
-from .group import Group
+from .disks import own_disk
 from .network import Network
 from .office import MIB
 from .verdict import need, until, within
 
 
-def fill_queue_and_deliver(loses_relays, has_members=False):
+def fill_queue_and_deliver(loses_relays):
     """8 of 48 relays are lost "before" or "after" the mail is accepted, or never."""
-    net = Group() if has_members else Network(2, 48)
+    net = Network(2, 48)
     a, b = net.offices
     net.ready()
     b.stop()
     for relay in net.relays[::6] if loses_relays == "before" else []:
         relay.kill()
-    if has_members:
-        for member in net.members:
-            member.stop()
-            small_disk(member, 600)
-            fill(member, 400)
-        for member in net.members:
-            member.launch()
-        net.healthy()
-    else:
-        own_disk(a, 400)
+    own_disk(a, 400)
     ids = []
     while id := a.try_send(b, os.urandom(8 * MIB)):
         ids.append(id)

@@ -12,9 +12,11 @@ The mailbox finds labels in an index in memory. A scan of the sender's rows need
 They are in the command, since members' logs have no content.
 
 **What erasing broke.** The next parcel names the erased one as its predecessor. A recipient that restarted after the tombstone used to pass that position when the parcel came. Now a run that is written off at the cursor counts as passed.
-That is safe only once the queue has passed something, since an earlier queue's mail may still be missing. So a sender erases nothing in that one case: the first messages of a queue, with mail before and copies behind them.
-The simulator's `cancels` tests go through each place of the cancel and of either office's restart. They showed that exception to be too wide: with the recipient on and its link full, the copy got there before the tombstone.
-We first blamed a wait for the recipient's greeting, wrongly. Now the exception holds only while the recipient is away and no tombstone has been refused. Otherwise the cancel wins, and later mail may need one more shift.
+That is safe only once the queue has passed something, since an earlier queue's mail may still be missing. So the sender asks the mailbox to keep the copies in that one case: the first messages of a queue, with mail before and copies behind them.
+The mailbox erases them all the same if they are on their way already, or if it refuses the tombstone. The cancel then wins, and later mail may need one more shift.
+
+The simulator's `cancels` tests go through each place of the cancel and of either office's restart. They failed our first version, which never erased in that case: on a full link the copy got there before the tombstone.
+They also failed the second, in which the sender erased if the recipient was on. It had not yet heard that one. Only the mailbox knows whether a copy has left.
 
 **A wrong step.** We first added the labels to `Handling::Forward`. The tail of a 0.6 member's log is read with today's commands, so that would have stopped such a mailbox for good. The old variant keeps its place.
 

@@ -144,7 +144,7 @@ impl Depositor {
         }
         (self.mailbox, self.begun_in) = (Some(mailbox), outbox.round_number());
         let queues = (0..outbox.queues().len()).filter(|at| outbox.queues()[*at].has_copies_to_bury());
-        let notes = queues.flat_map(|at| self.tombstones(cx, outbox, at, false)).take(cx.tuning.tombstones).collect();
+        let notes = queues.flat_map(|at| self.tombstones(cx, outbox, at)).take(cx.tuning.tombstones).collect();
         self.seal_notes(cx, outbox, keys, notes);
         (Time::MAX, if matches!(self.stage, Stage::Idle) { SealingTurn::Unwanted } else { SealingTurn::InUse })
     }
@@ -155,13 +155,12 @@ impl Depositor {
     }
 
     /// Those that are due for the queue at `at`.
-    fn tombstones(&self, cx: &Context, outbox: &Outbox, at: usize, is_away: bool) -> Vec<SealedHeader> {
-        let comes_first = is_away && self.tombstones.refusals == 0;
+    fn tombstones(&self, cx: &Context, outbox: &Outbox, at: usize) -> Vec<SealedHeader> {
         let (runs, most) = (outbox.queues()[at].to_bury(), SealedHeader::MOST_ERASED);
         let runs = runs.iter().filter(|_| cx.now >= self.tombstones.paused_until);
         let graves =
             runs.flat_map(|run| run.clone().step_by(most as usize).map(move |from| from..run.end.min(from + most)));
-        graves.take(cx.tuning.tombstones).filter_map(|grave| outbox.tombstone(cx, at, grave, comes_first)).collect()
+        graves.take(cx.tuning.tombstones).filter_map(|grave| outbox.tombstone(cx, at, grave)).collect()
     }
 
     fn begin_batch(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys) -> (Time, SealingTurn) {
@@ -214,7 +213,7 @@ impl Depositor {
                 && outbox.earlier(at).chain([queue]).all(|queue| queue.to_deposit().is_empty());
             let inquiry = is_inquiry_due.then(|| outbox.header(cx, at, u64::MAX, Item::Inquiry)).flatten();
             let room = cx.tuning.tombstones - notes.len();
-            notes.extend(self.tombstones(cx, outbox, at, true).into_iter().chain(inquiry).take(room));
+            notes.extend(self.tombstones(cx, outbox, at).into_iter().chain(inquiry).take(room));
             if notes.len() == cx.tuning.tombstones {
                 break;
             }

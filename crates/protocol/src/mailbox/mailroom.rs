@@ -30,6 +30,7 @@ pub(crate) struct Mailroom {
     /// The roster in which its profile was last found true.
     checked_digest: Option<u64>,
     fetching_until: Time,
+    tell_of_fetching_at: Time,
     /// When a parcel was last opened, or mail collected, at any member.
     news_at: Option<Time>,
     /// The conversation whose turn it is to seal, and those that wait.
@@ -49,6 +50,7 @@ impl Mailroom {
             key: KemKey::derive(&identity.seed()),
             checked_digest,
             fetching_until,
+            tell_of_fetching_at: Time::ZERO,
             news_at,
             sealing,
             line,
@@ -139,6 +141,15 @@ impl Mailroom {
 
     pub fn note_fetching(&mut self, until: Time) {
         self.fetching_until = until;
+    }
+
+    /// Whether the other members are due to hear again that the office is fetching.
+    pub fn take_turn_to_tell(&mut self, now: Time, tuning: &OfficeTuning) -> bool {
+        let is_due = now >= self.tell_of_fetching_at;
+        if is_due {
+            self.tell_of_fetching_at = now + tuning.fetching() / 3;
+        }
+        is_due
     }
 
     pub fn note_news(&mut self, now: Time) {

@@ -87,7 +87,7 @@ impl Pace {
 
 #[derive(Default)]
 pub(super) struct Backoff {
-    pub refusals: u32,
+    refusals: u32,
     pub paused_until: Time,
 }
 

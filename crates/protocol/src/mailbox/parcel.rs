@@ -113,6 +113,9 @@ pub struct SealedHeader {
     /// The mailbox is to erase the copies of so many of a tombstone's last positions.
     #[n(23)]
     pub erases: Option<u8>,
+    /// It is to keep those that the tombstone will precede.
+    #[n(24)]
+    pub keeps_unsent: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -196,13 +199,13 @@ impl Addressee {
     }
 }
 
-/// Mail has one label, and a tombstone a count and so many. Returns them, and where they end.
+/// Mail has one label, and a tombstone a flag, a count and so many. Returns them, and where they end.
 fn labels_in(parcel: &[u8]) -> Option<(&[u8], usize)> {
     let start = ADDRESS_LEN + 1 + KEY_HASH_LEN;
     let (start, count) = match *parcel.get(ADDRESS_LEN)? {
         ..MAIL => (ADDRESS_LEN + 1, 0),
         MAIL => (start, 1),
-        TOMBSTONE => (start + 1, usize::from(*parcel.get(start)?)),
+        TOMBSTONE => (start + 2, usize::from(*parcel.get(start + 1)?)),
         _ => (start, 0),
     };
     let end = start + count * LABEL_LEN;
@@ -215,7 +218,10 @@ impl Labels {
         let Some((labels, _)) = labels_in(parcel) else { return Self::None };
         let mut labels = labels.chunks(LABEL_LEN).map(|label| short_hash(&[&parcel[..ADDRESS_LEN], label].concat()));
         match parcel[ADDRESS_LEN] {
-            TOMBSTONE => Self::Tombstone { erases: labels.collect(), serves_addressee },
+            TOMBSTONE => {
+                let keeps_unsent = parcel[ADDRESS_LEN + 1 + KEY_HASH_LEN] != 0;
+                Self::Tombstone { erases: labels.collect(), keeps_unsent, serves_addressee }
+            }
             _ => labels.next().map_or(Self::None, Self::Mail),
         }
     }
@@ -318,7 +324,8 @@ impl PairSecret {
             Item::Inquiry => (MAIL, vec![0; LABEL_LEN]),
             Item::Tombstone(end) => {
                 let count = end.min(header.erases.unwrap_or(0).into());
-                (TOMBSTONE, std::iter::once(count as u8).chain((end - count..end).flat_map(label)).collect())
+                let first = [header.keeps_unsent.is_some().into(), count as u8];
+                (TOMBSTONE, first.into_iter().chain((end - count..end).flat_map(label)).collect())
             }
         }
     }

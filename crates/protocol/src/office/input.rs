@@ -55,6 +55,7 @@ impl Office {
             }
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,
+            Change::Fetching => return self.mailroom.note_fetching(now + self.tuning.office.fetching()),
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
             Change::ForCarrier { from, carrier, word } if self.owned.holds(carrier) => {
                 return self.wake(carrier, |it, cx| it.on_parcel_word(cx, from, word));

@@ -49,6 +49,9 @@ impl Office {
     pub(super) fn note_share_from(&mut self, peer: OfficeId) {
         if self.own_mailbox() == Some(peer) {
             self.mailroom.note_fetching(self.now + self.tuning.office.fetching());
+            if self.member.is_some() && self.mailroom.take_turn_to_tell(self.now, &self.tuning.office) {
+                self.call(peer, |_, cx| cx.apply(Command::TellOfFetching));
+            }
         }
     }
 

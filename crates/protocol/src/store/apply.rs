@@ -67,6 +67,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         &Command::TellCarrier { from, carrier, word } => return Ok(vec![Change::ForCarrier { from, carrier, word }]),
         Command::HandOnReceipt(peer, owed) => return Ok(vec![Change::ReceiptOwed(*peer, owed.clone())]),
+        Command::TellOfFetching => return Ok(vec![Change::Fetching]),
         Command::Collect(ids) => return inbox::collect(tables, ids, None),
         Command::Reject(ids, words) => {
             return inbox::collect(tables, ids, Some(&words[..words.floor_char_boundary(MAX_REJECTION)]));

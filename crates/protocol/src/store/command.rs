@@ -220,6 +220,8 @@ pub enum Command {
     /// The sender has the words of these rejections.
     ForgetWords(QueueId, Ranges),
     SetReplyKey(OfficeId, super::GivenKey),
+    /// From the member that has shares from the office's mailbox, to those that answer the senders.
+    TellOfFetching,
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -261,7 +263,7 @@ pub enum Labels {
     /// The same for every copy of one message.
     Mail(u64),
     /// It is held for an office that the mailbox does not serve, too, if that still has mail from its sender there.
-    Tombstone { erases: Vec<u64>, serves_addressee: bool },
+    Tombstone { erases: Vec<u64>, keeps_unsent: bool, serves_addressee: bool },
 }
 
 /// What a serialized command leaves out.
@@ -320,6 +322,7 @@ impl Command {
             Self::SetWatermark(..)
             | Self::TellCarrier { .. }
             | Self::HandOnReceipt(..)
+            | Self::TellOfFetching
             | Self::MarkSound(_)
             | Self::SetKeyReturn(_)
             | Self::WriteOff(..) => {}
@@ -379,6 +382,7 @@ impl Command {
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
+            Self::TellOfFetching => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. }
             | Self::Stop
@@ -469,6 +473,7 @@ pub enum Change {
         word: ParcelWord,
     },
     ReceiptOwed(OfficeId, OwedReceipt),
+    Fetching,
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
     /// No message up to this order awaits a stamp.

@@ -13,6 +13,8 @@ use std::collections::BTreeSet;
 
 /// For one recipient and priority. They count as channels, so the rest of those stay for the mailbox's own mail.
 pub(crate) const MAX_SENDERS_STREAMS: usize = 32;
+/// Of one withdrawn message. A renewal makes the second.
+const MOST_COPIES_KEPT: usize = 2;
 /// A key's size against its message's, on 48 relays. More relays need less.
 const KEY_PERCENT: u64 = 250;
 
@@ -137,12 +139,10 @@ fn hold<T: Tables>(
     match labels {
         Labels::None => {}
         Labels::Mail(label) => carriage = Carriage::HeldAs(sender, *label),
-        Labels::Tombstone { erases, serves_addressee } => {
+        Labels::Tombstone { erases, keeps_unsent, serves_addressee } => {
             let mut held = tables.backlog(draft.to).parcels.range((sender, false)..=(sender, true));
             is_wanted = *serves_addressee || held.next().is_some();
-            for label in erases {
-                changes.extend(erase(tables, context, draft.to, *label)?);
-            }
+            changes = erase(tables, context, draft.to, erases, *keeps_unsent)?;
         }
     }
     let (disk, has_freed_disk) = (inbox_disk_for(draft.content.body.len()), !changes.is_empty());
@@ -153,16 +153,31 @@ fn hold<T: Tables>(
             draft.content.envelope.stream = None;
         }
         changes.push(Change::Accepted(vec![admit(tables, context, (0, draft), carriage, None)?]));
+    } else if let Labels::Tombstone { erases, .. } = labels {
+        changes.extend(erase(tables, context, draft.to, erases, false)?);
     }
     Ok(changes)
 }
 
-fn erase<T: Tables>(tables: &mut T, context: &Context, to: OfficeId, label: u64) -> Result<Vec<Change>, T::Error> {
-    let copies = tables.backlog(to).labelled.range((label, Incarnation(0), 0)..).take_while(|it| it.0 == label);
-    let id = |&(_, incarnation, seq): &_| MessageId { from: context.office, to, incarnation, seq };
+fn erase<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    to: OfficeId,
+    labels: &[u64],
+    keeps_unsent: bool,
+) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
-    for id in Vec::from_iter(copies.map(id)) {
-        changes.extend(outbox::cancel(tables, context, id)?);
+    for &label in BTreeSet::from_iter(labels) {
+        let copies = tables.backlog(to).labelled.range((label, Incarnation(0), 0)..).take_while(|it| it.0 == label);
+        let id = |&(_, incarnation, seq): &_| MessageId { from: context.office, to, incarnation, seq };
+        let copies = Vec::from_iter(copies.map(id));
+        for &id in &copies {
+            // A sender could otherwise have one small tombstone after another read many rows.
+            let may_stay = keeps_unsent && copies.len() <= MOST_COPIES_KEPT;
+            if !may_stay || tables.outgoing(id)?.is_some_and(|row| row.borrow().keyed) {
+                changes.extend(outbox::cancel(tables, context, id)?);
+            }
+        }
     }
     Ok(changes)
 }

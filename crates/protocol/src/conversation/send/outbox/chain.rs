@@ -163,6 +163,7 @@ impl Outbox {
             deadline: None,
             is_date_unchecked: None,
             erases: None,
+            keeps_unsent: None,
             first_offset: start.and_then(|start| start.first_offset),
             may_have_gone_back: cx.lineage.has_lost_or_gap_since(queue.id.incarnation).then_some(true),
             key_returns: SealedHeader::key_returns_of(cx.links.roster(), cx.lineage.office)
@@ -193,16 +194,16 @@ impl Outbox {
         })
     }
 
-    /// For withdrawn positions of the queue at `at`. With `comes_first`, it is expected to arrive before their copies.
-    pub fn tombstone(&self, cx: &Context, at: usize, grave: Range<u64>, comes_first: bool) -> Option<SealedHeader> {
+    /// For withdrawn positions of the queue at `at`.
+    pub fn tombstone(&self, cx: &Context, at: usize, grave: Range<u64>) -> Option<SealedHeader> {
         let (queue, header) = (&self.queues[at], self.header(cx, at, grave.start, Item::Tombstone(grave.end))?);
         let mut later = self.queues[at + 1..].iter().take_while(|later| later.id.stream == queue.id.stream);
         // Later copies then need these, to show a recipient that has restarted that the earlier queues' mail has come.
         let links_two_queues = queue.last_offered_before(grave.start).is_none()
             && self.earlier(at).any(Queue::has_pending)
             && (queue.has_sealed_from(grave.end) || later.any(|later| later.has_sealed_from(0)));
-        let erases = u8::try_from(grave.end - grave.start).ok().filter(|_| !(comes_first && links_two_queues));
-        Some(SealedHeader { erases: erases.filter(|_| grave.start < queue.sealed_below()), ..header })
+        let erases = u8::try_from(grave.end - grave.start).ok().filter(|_| grave.start < queue.sealed_below());
+        Some(SealedHeader { erases, keeps_unsent: links_two_queues.then_some(true), ..header })
     }
 
     /// Whether a mailbox may hold withdrawn mail that the recipient can open, and has had no tombstone for it.

@@ -15,8 +15,8 @@ They are in the command, since members' logs have no content.
 That is safe only once the queue has passed something, since an earlier queue's mail may still be missing. So the sender asks the mailbox to keep the copies in that one case: the first messages of a queue, with mail before and copies behind them.
 The mailbox erases them all the same if they are on their way already, or if it refuses the tombstone. The cancel then wins, and later mail may need one more shift.
 
-The simulator's `cancels` tests go through each place of the cancel and of either office's restart. They failed our first version, which never erased in that case: on a full link the copy got there before the tombstone.
-They also failed the second, in which the sender erased if the recipient was on. It had not yet heard that one. Only the mailbox knows whether a copy has left.
+The simulator's `cancels` tests go through each place of the cancel and of either office's restart. One case failed three versions of the fix, and we blamed in turn a wait for the recipient's greeting, the copies that were kept, and the
+sender's not knowing that a copy had left. A trace then showed the test to be wrong: it slowed a link that was declared fast, so every share of the copy was queued on it before the cancel. No cancel can stop that.
 
 **A wrong step.** We first added the labels to `Handling::Forward`. The tail of a 0.6 member's log is read with today's commands, so that would have stopped such a mailbox for good. The old variant keeps its place.
 

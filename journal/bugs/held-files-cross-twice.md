@@ -13,6 +13,6 @@ Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Cost.** If the mailbox has lost a large message, and keeps its recipient busy with other mail, the direct copy leaves later.
 
-**Among members,** only the one that talked to the mailbox knew that the office was fetching. It now tells the others through the log, once a second. `held_files_cross_twice_to_members.py` shows it.
+**Among members,** only the one that talked to the mailbox knew that the office was fetching. It now tells the others through the log, once a second. The script has both kinds of recipient.
 
 **Test.** `held_files_cross_twice.py`

@@ -1,6 +1,6 @@
 # Mail to a colleague that is turned down goes on reading `delivered`
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** Mail that its recipient turns down reads `rejected` (docs/api.md), and a count beside Sent shows it (docs/page.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** A rejection's words now go back in a parcel. `dispose` (crates/protocol/src/mailbox/mailroom.rs) refuses any parcel whose sender is its recipient. Until the words are heard, acks call the message uncollected.
 
-**Fix to try.** Open such a parcel if this office is also its carrier, or hand the note to `on_rejection_note` with no parcel.
+**Fix.** Such a parcel is opened if this office is also its carrier. An office leaves no note for itself at its mailbox, which would refuse it.
 
 **Test.** `states/rejection_in_the_same_office_is_never_heard.py`

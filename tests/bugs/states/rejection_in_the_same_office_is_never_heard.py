@@ -1,4 +1,3 @@
-# Expected to fail: still reads `delivered`
 """Staff write to colleagues by sending to their own office. Such a message is rejected, and must then read `rejected`.
 --control: it goes to another office.
 """

@@ -24,6 +24,7 @@ fn cancel_one_of_four(when: When, cancelled: usize, restart_before: usize, recip
         await_held(&mut sim, &rows);
     }
     sim.set_rates(Node::Office(RECIPIENT), 0.5, 0.5);
+    sim.configure(RECIPIENT, |config| (config.uplink_kbit_s, config.downlink_kbit_s) = (Some(500), Some(500)));
     match when {
         When::RecipientIsOff => {}
         When::BothAreOn => act(&mut sim, [Action::Start(office(RECIPIENT))]),
@@ -41,7 +42,6 @@ fn cancel_one_of_four(when: When, cancelled: usize, restart_before: usize, recip
         act(&mut sim, [Action::Stop(office(RECIPIENT))]);
     }
     assert!(rows_read(&sim).is_empty());
-    sim.set_rates(Node::Office(RECIPIENT), 100.0, 100.0);
     shift(&mut sim, RECIPIENT, minutes(3));
     let case = format!("{when:?}, message {cancelled}, a restart before {restart_before}, {recipient_restarts}");
     // Without a tombstone to show its order, what lay behind the cancelled message needs its sender again.

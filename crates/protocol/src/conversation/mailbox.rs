@@ -183,6 +183,7 @@ impl Conversation {
         let mailbox_of = |office| cx.links.roster().mailbox(office).map(|named| named.office());
         mailbox_of(cx.peer)
             .or_else(|| mailbox_of(cx.lineage.office))
+            .filter(|_| cx.peer != cx.lineage.office)
             .map(|mailbox| if mailbox == cx.lineage.office { cx.peer } else { mailbox })
     }
 

@@ -111,7 +111,7 @@ impl Mailroom {
         tuning: &OfficeTuning,
     ) -> Disposal {
         let is_in_force = |office| roster.office(office).is_some_and(|entry| !entry.revoked);
-        let address = Address::of(parcel).filter(|Address { from, to }| from != to);
+        let address = Address::of(parcel).filter(|Address { from, to }| from != to || [*to, carrier] == [own; 2]);
         let Some(Address { from, to }) = address else { return Disposal::Refuse };
         let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == own);
         let labels = Labels::of(parcel, serves(to));

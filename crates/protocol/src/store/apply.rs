@@ -26,18 +26,17 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Accept(drafts) => return accept::accept(tables, context, drafts, Spares::Stay),
         Command::AcceptOverSpares(drafts) => return accept::accept(tables, context, drafts, Spares::GiveWay),
         &Command::BeginUpload { id, len, ref to, priority, payer, over_spares, is_repeat, life, ref label } => {
-            let (to, expires_at) = (to.clone(), context.now);
             let upload = Upload {
                 len,
                 stored: 0,
                 compressed: Default::default(),
-                to,
+                to: to.clone(),
                 priority,
                 payer,
                 over_spares,
                 is_repeat,
                 life,
-                expires_at,
+                expires_at: context.now,
                 accepted: None,
             };
             return uploads::begin(tables, context, id, upload, label);

@@ -17,7 +17,7 @@ groups:
         annotations: {summary: "Sent mail has failed: {{ $labels.reason }}. The log names each message."}
 
       - alert: SplitmeshCannotSend
-        expr: splitmesh_safe_plan == 0
+        expr: splitmesh_safe_plan == 0 or splitmesh_serving == 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "No mail can leave. Run `splitmesh doctor`."}

@@ -8,7 +8,7 @@ pub use survey::{Concern, Survey};
 
 use crate::client::OfficeDir;
 use crate::output::{self, say};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splitmesh_group::{Connector, MemberId, Seat, admin, zone_name};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::member_connector;
@@ -153,9 +153,10 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Remove { office, old: Leaver { member, lose_mail } } => {
             let credentials = Credentials::required(&Folder::at(office.dir))?;
             let survey = Survey::take(&credentials)?;
-            if !survey.awaits_forgotten(member) {
-                survey.address_of(member)?;
+            if survey.awaits_forgotten(member) {
+                return give_up_forgotten(&credentials, member, lose_mail).map(|()| ExitCode::SUCCESS);
             }
+            survey.address_of(member)?;
             let progress = output::spinner("copying away what it holds");
             admin::remove(&credentials.seat, &credentials.connector, member, lose_mail)?;
             drop(progress);
@@ -180,6 +181,18 @@ pub fn run(command: Command) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn give_up_forgotten(Credentials { seat, connector }: &Credentials, member: MemberId, lose_mail: bool) -> Result<()> {
+    ensure!(
+        lose_mail,
+        "the others' disks date from before member {member} was added, so it alone has the later mail. Start it. If \
+         its disk is gone for good, --lose-mail gives that mail up"
+    );
+    admin::remove(seat, connector, member, lose_mail)?;
+    say!("The office goes on without member {member}. Applications must send again what it no longer lists.");
+    say!("That member's folder keeps the later mail and the office's key. Erase it if it turns up, and do not start it.");
+    Ok(())
 }
 
 fn announce(seat: &Seat, new: &Newcomer) -> Result<()> {

@@ -41,6 +41,11 @@ impl Seat {
         Self { group, member, address, listen: None, has_company: !peers.is_empty(), peers, members: [member].into() }
     }
 
+    /// Whether another member may have a sound database. One that is being removed still has its own.
+    pub fn knows_of_others(&self) -> bool {
+        self.has_company || self.members.iter().any(|&member| member != self.member)
+    }
+
     /// The seat to store in place of this one, if the members have changed.
     pub fn after(&self, status: &Status) -> Option<Self> {
         let others = status.members.iter().filter(|member| member.id != self.member);

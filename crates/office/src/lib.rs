@@ -156,7 +156,7 @@ impl Process {
         let is_damage =
             |error: &Error| error.is_lasting() || error.is_bad_sector() && member::is_unreadable(&data, &key);
         let earlier = Store::awaits_upgrade(&data, &key).or_else(|error| {
-            if !(error.is_lasting() || seat.has_company && is_damage(&error)) {
+            if !(error.is_lasting() || seat.knows_of_others() && is_damage(&error)) {
                 return Err(error);
             }
             Ok(member::mark_if_damaged(&data, &key, &seat).map(|()| None)?)
@@ -168,12 +168,12 @@ impl Process {
         }
         let lacks_names = Store::has_keys_without_names(&data);
         let store = loop {
-            let flaw = match Store::open_replica(&data, owner, &key, (own_id, seat.has_company), limits(settings)) {
-                Err(error) if seat.has_company && is_damage(&error) => {
+            let flaw = match Store::open_replica(&data, owner, &key, (own_id, seat.knows_of_others()), limits(settings)) {
+                Err(error) if seat.knows_of_others() && is_damage(&error) => {
                     tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
                     Flaw::Damaged
                 }
-                Ok(_) if seat.has_company && member::is_salvaged(&data)? => {
+                Ok(_) if seat.knows_of_others() && member::is_salvaged(&data)? => {
                     tracing::warn!("this member's database has had damage, so it copies it afresh");
                     Flaw::Salvaged
                 }

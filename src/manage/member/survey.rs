@@ -233,7 +233,8 @@ impl Survey {
             if self.awaits_forgotten(id) {
                 return format!(
                     "These disks date from before member {id} was added, so it has later mail. Start it, or mend the \
-                     line to it. Only if it is gone for good with that mail: splitmesh member remove {id} --dir {dir}"
+                     line to it. Only if it is gone for good with that mail: \
+                     splitmesh member remove {id} --dir {dir} --lose-mail"
                 );
             }
             format!("Start member {id}. If it is gone for good: splitmesh member replace {id} --dir {dir} --out FOLDER")

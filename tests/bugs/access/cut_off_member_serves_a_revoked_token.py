@@ -1,4 +1,3 @@
-# Expected to fail: 15 s after its revocation, a token still reads
 """docs/members.md: scoped tokens "are made and revoked at any running member, and hold at all of them at once".
 
 One of three members is cut off from the others. A token is then revoked. 15 s later that member must refuse it, with

@@ -1,4 +1,3 @@
-# Expected to fail: the old disks serve without it
 """docs/members.md: "Disks from before the office grew wait for the members that were added since". `member list` says
 that such a member "has later mail. Start it".
 

@@ -29,7 +29,7 @@ def test():
         member.launch()
 
     def advice():
-        return re.search(r"splitmesh (member remove 4 --dir \S+)", first[0].cli("member list").out)
+        return re.search(r"splitmesh (member remove 4 --dir \S+ --lose-mail)", first[0].cli("member list").out)
 
     until(lambda: advice() or first[0].serves(), 60, "they neither wait nor serve")
     if first[0].serves():

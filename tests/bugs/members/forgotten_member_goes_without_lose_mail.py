@@ -1,4 +1,3 @@
-# Expected to fail: without --lose-mail
 """docs/members.md: "`replace` and `remove` refuse a dead member that may have" the only copy of some mail. "If its disk
 is gone for good, add `--lose-mail`."
 

@@ -1,4 +1,3 @@
-# Expected to fail: cannot use the store
 """docs/members.md: a member whose database is damaged "recovers by itself", and one that is removed erases its copy
 only once another "has found its own sound".
 

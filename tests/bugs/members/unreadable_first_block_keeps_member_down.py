@@ -1,4 +1,3 @@
-# Expected to fail: does not serve again
 """docs/members.md: a member whose database is damaged recovers by itself.
 
 The first block of one member's `store.db` cannot be read until it is written, and the member restarts.

@@ -144,10 +144,8 @@ async fn admit(api: &Api, token: &str, need: Need) -> Result<Access> {
     match need {
         _ if !is_own && !token.contains('.') => {}
         Need::Latest => catch_up(api).await?,
-        Need::Tokens | Need::Nothing if is_own => {}
+        Need::Tokens if is_own => {}
         Need::Tokens => catch_up(api).await?,
-        Need::Nothing if api.office.is_in_view() => drop(catch_up(api).await),
-        Need::Nothing => {}
     }
     Access::of(&api.tokens, token)
 }
@@ -156,15 +154,13 @@ async fn admit(api: &Api, token: &str, need: Need) -> Result<Access> {
 #[derive(Clone, Copy)]
 enum Need {
     Latest,
-    /// It only writes, and the log orders that.
+    /// It only writes, which the log orders, or it asks about this member.
     Tokens,
-    /// It is about this member, and matters most while that is cut off.
-    Nothing,
 }
 
 fn need(request: &Request) -> Need {
     match (request.method().as_str(), request.uri().path()) {
-        (_, "/v1/status" | "/metrics" | "/v1/members") => Need::Nothing,
+        (_, "/v1/status" | "/metrics" | "/v1/members") => Need::Tokens,
         ("POST", "/v1/messages" | "/v1/batch" | "/v1/collect") => Need::Tokens,
         ("DELETE", path) if path.starts_with("/v1/inbox/") => Need::Tokens,
         _ => Need::Latest,

@@ -45,6 +45,9 @@ pub struct Checkpoint {
     /// The last few, oldest first.
     #[cbor(n(12), default)]
     pub earlier_eras: Vec<Era>,
+    /// The last entry of each of those, but for those that ended under 0.6 or before.
+    #[cbor(n(13), default)]
+    pub era_ends: Vec<LogId>,
 }
 
 const ERAS_KEPT: usize = 16;
@@ -151,8 +154,10 @@ impl Checkpoint {
         let is_proposal = matches!(&entry.payload, Payload::Command(Stamped { command: Command::Propose { .. }, .. }));
         // An era begins with a leader's blank entry, so no proposal changes the view.
         let old_view = (!is_proposal).then(|| self.view(false));
-        self.applied = Some(entry.id);
+        let previous = self.applied.replace(entry.id);
         if self.era() != old_era {
+            self.era_ends.extend(previous);
+            self.era_ends.drain(..self.era_ends.len().saturating_sub(ERAS_KEPT));
             self.earlier_eras.push(old_era);
             self.earlier_eras.drain(..self.earlier_eras.len().saturating_sub(ERAS_KEPT));
             (self.end, self.ends) = (None, 0);

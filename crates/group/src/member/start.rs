@@ -277,6 +277,7 @@ fn own_answer(process: &Process) -> Answer {
         applied_membership: applied.membership.clone(),
         logged_memberships,
         eras,
+        era_ends: applied.era_ends.clone(),
         askers_processes: Vec::new(),
         next_member: applied.next_member,
         heard_of: if standing.is_fresh() { &process.seat.members | &process.peers.callers() } else { BTreeSet::new() },

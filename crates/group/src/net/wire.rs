@@ -285,6 +285,9 @@ pub struct Answer {
     pub applied: Option<LogId>,
     #[n(15)]
     pub flaw: Option<Flaw>,
+    /// The last entry that its replica has of each of the last few eras before the present one.
+    #[cbor(n(16), default)]
+    pub era_ends: Vec<LogId>,
     /// Its folder is still an earlier version's.
     #[n(20)]
     pub awaits_upgrade: bool,

@@ -118,7 +118,8 @@ async fn check_pages_and_history(
     let mut from = 0;
     while let Some((next, damaged)) = take_step(pace, move |reader| reader.check_history_from(from)).await? {
         for span in damaged {
-            if transfers.is_history_sound_elsewhere(span).await {
+            let is_sound_elsewhere = transfers.is_history_sound_elsewhere(span).await;
+            if is_sound_elsewhere.ok_or_else(|| Error::Unavailable("a block of settled messages".into()))? {
                 return Err(Error::Damaged("a block of settled messages fails its checksum".into()));
             }
             if lost.lock().insert(span) {

@@ -15,7 +15,7 @@ pub fn mark_if_damaged(data: &Path, key: &DiskKey, seat: &Seat) -> io::Result<()
 }
 
 pub(super) fn is_damaged(data: &Path, key: &DiskKey, seat: &Seat) -> bool {
-    let error = seat.has_company.then(|| Store::check_stopped(data, key)).and_then(Result::err);
+    let error = seat.knows_of_others().then(|| Store::check_stopped(data, key)).and_then(Result::err);
     let error = error.filter(|error| error.is_lasting() || matches!(error, Error::Io(_)));
     error.inspect(|error| tracing::error!(%error, "this member's database is damaged")).is_some()
 }

@@ -36,7 +36,7 @@ enum Request {
         life: Duration,
         has_snapshot: bool,
     },
-    /// Is its own copy of this damaged? This and the next are answered with content for a yes.
+    /// Is its own copy of this damaged? It is answered with content for a yes.
     Lacks(Item),
     HasSoundHistory(u64),
     OutboxSettings,
@@ -87,12 +87,16 @@ impl Transfers {
         !members.is_empty() && members.iter().all(|it| it.is_serving) && members.iter().all(|it| lacks(it.id))
     }
 
-    pub async fn is_history_sound_elsewhere(&self, span: u64) -> bool {
-        let others: Vec<_> =
-            self.shared.copies.placement.lock().members.ids().filter(|id| *id != self.shared.member).collect();
-        let answers =
-            join_all(others.into_iter().map(|member| self.ask(member, &Request::HasSoundHistory(span)))).await;
-        answers.into_iter().flatten().any(|answer| !answer.is_empty())
+    /// `None` if nobody says so, and a member that is about to erase its own has not answered.
+    pub async fn is_history_sound_elsewhere(&self, span: u64) -> Option<bool> {
+        let members = self.shared.copies.placement.lock().members.clone();
+        let has_it = async |member| {
+            let answer = self.ask(member, &Request::HasSoundHistory(span)).await.unwrap_or_default();
+            postcard::from_bytes(&answer).ok().or((!members.is_leaving(member)).then_some(false))
+        };
+        let answers = join_all(members.ids().filter(|id| *id != self.shared.member).map(has_it)).await;
+        let is_sound = answers.contains(&Some(true));
+        (is_sound || !answers.contains(&None)).then_some(is_sound)
     }
 
     pub async fn history_of(&self, member: MemberId, spans: Range<u64>) -> Option<store::Offer> {
@@ -171,7 +175,9 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
             return reading.map(|read| Transfer { head: Bytes::new(), content: read.unwrap_or_default() }).boxed();
         }
         Ok(Request::Lacks(item)) => return yes_if(shared, move |reader| reader.lacks(&item)),
-        Ok(Request::HasSoundHistory(span)) => return yes_if(shared, move |reader| reader.is_history_sound(span)),
+        Ok(Request::HasSoundHistory(span)) => {
+            return from_store(shared, move |reader| reader.is_history_sound(span).map(|is_sound| head(&is_sound)));
+        }
         Ok(Request::History(spans)) => {
             return from_store(shared, move |reader| reader.offer_history(spans).map(|offer| head(&offer)));
         }

@@ -134,9 +134,13 @@ fn forgotten(answers: &[Answer]) -> impl Iterator<Item = MemberId> {
 /// Only within one era does the longer history hold the shorter, so that a copy of it erases nothing.
 fn learner_ahead(answers: &[Answer], voters: &BTreeSet<MemberId>) -> Option<(MemberId, LogId)> {
     let (of_voters, of_learners): (Vec<_>, Vec<_>) = answers.iter().partition(|answer| voters.contains(&answer.member));
-    let (applied, learner) = of_learners.iter().filter_map(|answer| Some((answer.applied?, answer.member))).max()?;
-    let precedes = |last: LogId| last < applied && last.leader.term.era == applied.leader.term.era;
-    of_voters.iter().all(|answer| answer.last.is_none_or(precedes)).then_some((learner, applied))
+    let learner = of_learners.into_iter().max_by_key(|answer| (answer.applied, answer.member))?;
+    let applied = learner.applied?;
+    let precedes = |last: LogId| {
+        let holds_it = |end: &LogId| last <= *end && last.leader.term.era == end.leader.term.era;
+        last < applied && learner.era_ends.iter().chain([&applied]).any(holds_it)
+    };
+    of_voters.iter().all(|answer| answer.last.is_none_or(precedes)).then_some((learner.member, applied))
 }
 
 /// Whether most voters have entries of a lower era that this history passes over. Each history then lacks what the other
@@ -239,6 +243,18 @@ mod tests {
         assert_eq!(unheard_voters(&heard, &[alone()], &[2].into()), [1]);
         let later = Answer { applied_membership: of(9, &[0, 1]), ..answer(1, 9, false) };
         assert!(unheard_voters(&heard, &[alone(), later], &nobody).is_empty());
+    }
+
+    #[test]
+    fn a_learner_of_a_later_era_is_copied_only_if_it_has_all_that_the_voters_have() {
+        let mut applied = at(20).unwrap();
+        applied.leader.term.era.rank = 1;
+        let copied = |end_of_their_era| {
+            let era_ends = Vec::from_iter(at(end_of_their_era));
+            let learner = Answer { applied: Some(applied), era_ends, ..answer(3, 20, true) };
+            learner_ahead(&[answer(0, 5, true), answer(1, 9, true), learner], &[0, 1].into())
+        };
+        assert_eq!([8, 9, 10].map(copied), [None, Some((3, applied)), Some((3, applied))]);
     }
 
     #[test]

@@ -43,11 +43,15 @@ tests:
     input_series:
       - {series: 'splitmesh_safe_plan{instance="bad"}', values: '0x30'}
       - {series: 'splitmesh_safe_plan{instance="good"}', values: '1x17 0x9'}
+      - {series: 'splitmesh_safe_plan{instance="cut off"}', values: '1x30'}
+      - {series: 'splitmesh_serving{instance="cut off"}', values: '0x30'}
     alert_rule_test:
       - alertname: SplitmeshCannotSend
         eval_time: 20m
         exp_alerts:
           - exp_labels: {instance: bad, severity: critical}
+            exp_annotations: {summary: "No mail can leave. Run `splitmesh doctor`."}
+          - exp_labels: {instance: cut off, severity: critical}
             exp_annotations: {summary: "No mail can leave. Run `splitmesh doctor`."}
 
   - interval: 1m

@@ -191,7 +191,9 @@ fn give_up_forgotten(Credentials { seat, connector }: &Credentials, member: Memb
     );
     admin::remove(seat, connector, member, lose_mail)?;
     say!("The office goes on without member {member}. Applications must send again what it no longer lists.");
-    say!("That member's folder keeps the later mail and the office's key. Erase it if it turns up, and do not start it.");
+    say!(
+        "That member's folder keeps the later mail and the office's key. Erase it if it turns up, and do not start it."
+    );
     Ok(())
 }
 

@@ -191,6 +191,11 @@ impl Group {
         }
     }
 
+    /// How long ago bytes of a long transfer last moved on one of those lanes.
+    pub fn since_transfer_moved(&self, member: MemberId, lanes: Range<u8>) -> Option<Duration> {
+        self.0.process.peers.moved_at(member, lanes).map(|at| at.elapsed())
+    }
+
     /// This member's estimate of the group's running time. It never goes back.
     pub fn now(&self) -> Duration {
         self.0.process.now()

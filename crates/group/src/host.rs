@@ -6,7 +6,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use tokio::sync::mpsc;
 
-/// The default one is a sign of life. The answering end replies to it as to any request that it does not know.
+/// The default one is a sign of progress. The answering end replies to it as to any request that it does not know.
 #[derive(Clone, Debug, Default)]
 pub struct Frame {
     /// Pairs a reply with its request, and counts from 1.
@@ -19,7 +19,7 @@ pub struct Frame {
 /// An open connection to a holder of the office's key. Dropping it closes it.
 pub struct Connection {
     pub outgoing: mpsc::UnboundedSender<Frame>,
-    /// While a frame is slow to arrive, this gives a sign of life at each tick in which more of it came.
+    /// While a frame is slow to arrive, this gives a sign of progress at each tick in which more of it came.
     pub incoming: mpsc::Receiver<Frame>,
 }
 

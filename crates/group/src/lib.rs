@@ -34,7 +34,7 @@ mod task;
 mod tuning;
 mod upgrade;
 
-pub use agreed::checkpoint::Digest;
+pub use agreed::checkpoint::{Digest, Removed};
 pub use agreed::entry::MemberId;
 pub use agreed::view::View;
 pub use agreed::zones::{Spread, zone_name};

@@ -81,6 +81,8 @@ pub struct Holdings {
     pub full: Vec<MemberId>,
     /// New bodies wait long for this member, or at their senders.
     pub is_overloaded: bool,
+    /// This member cannot carry mail to other offices.
+    pub lacks_relays: bool,
 }
 
 impl Holdings {
@@ -95,6 +97,7 @@ impl Holdings {
             last_holders: Vec::new(),
             full: Vec::new(),
             is_overloaded: false,
+            lacks_relays: false,
         }
     }
 }

@@ -4,6 +4,7 @@ mod damage;
 mod disk;
 mod faults;
 mod files;
+mod lines;
 mod machine;
 mod net;
 mod oracle;

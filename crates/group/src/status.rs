@@ -1,5 +1,6 @@
 //! What a member knows of its group.
 
+use crate::agreed::checkpoint::Removed;
 use crate::agreed::entry::MemberId;
 use crate::agreed::view::View;
 use serde::{Deserialize, Serialize};
@@ -17,8 +18,10 @@ pub struct Status {
     pub members: Vec<Member>,
     /// As far as this member knows, none has ever had this id or a higher one.
     pub next_member: MemberId,
-    /// With its address.
-    pub last_removed: Option<(MemberId, String)>,
+    /// The last few.
+    pub removed: Vec<Removed>,
+    /// It keeps dropping out, so it should leave work that takes long to the others for now.
+    pub is_on_probation: bool,
     /// How many more members can fail before the group stops, or some body has no copy left.
     pub failures_to_spare: u16,
     /// How many members may be lost at once, when all serve.
@@ -70,6 +73,10 @@ pub struct Member {
     pub is_disk_full: bool,
     /// Its disk syncs much more slowly than the others', so they do its work.
     pub is_slow: bool,
+    /// The members that it calls in vain.
+    pub unheard: Vec<MemberId>,
+    /// It cannot carry mail to other offices.
+    pub lacks_relays: bool,
     /// Log entries that it has yet to apply, as of the last contact.
     pub lag: Option<u64>,
     /// Time since the last contact, in whole seconds. `None` if there has been none.

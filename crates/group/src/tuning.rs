@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 const MIB: usize = 1 << 20;
+pub const MOST_MEMBERS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -35,8 +36,8 @@ pub struct Tuning {
     pub disk_patience: Duration,
     /// For an answer from a replica.
     pub replica_patience: Duration,
-    /// Bytes a second. A link has this much longer for what it has queued.
-    pub slowest_link: usize,
+    /// Bytes a second. An answer may take that much longer for what has been sent ahead of it.
+    pub slowest_disk: usize,
     pub barrier_patience: Duration,
     /// For each step of a planned stop.
     pub stop_patience: Duration,
@@ -81,7 +82,7 @@ impl Default for Tuning {
             control_patience: Duration::from_secs(2),
             disk_patience: Duration::from_secs(6),
             replica_patience: Duration::from_secs(60),
-            slowest_link: 4 * MIB,
+            slowest_disk: 4 * MIB,
             barrier_patience: Duration::from_secs(4),
             stop_patience: Duration::from_secs(1),
             admin_patience: Duration::from_secs(15),
@@ -94,7 +95,7 @@ impl Default for Tuning {
             round_gap: Duration::from_millis(5),
             lane_bytes: MIB / 2,
             longest_body: 256 * MIB,
-            most_members: 16,
+            most_members: MOST_MEMBERS,
             digests_kept: 60_000,
         }
     }

@@ -168,7 +168,8 @@ impl Process {
         }
         let lacks_names = Store::has_keys_without_names(&data);
         let store = loop {
-            let flaw = match Store::open_replica(&data, owner, &key, (own_id, seat.knows_of_others()), limits(settings)) {
+            let flaw = match Store::open_replica(&data, owner, &key, (own_id, seat.knows_of_others()), limits(settings))
+            {
                 Err(error) if seat.knows_of_others() && is_damage(&error) => {
                     tracing::error!(%error, "this member's database is damaged, so it copies it afresh");
                     Flaw::Damaged

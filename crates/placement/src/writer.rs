@@ -17,7 +17,7 @@ use std::time::Duration;
 
 /// Before a job that found too few holders asks them all again.
 const RETRY: Duration = Duration::from_millis(250);
-/// How long a client's request waits for enough holders.
+/// How long a request or a repair waits for enough holders, while no bytes move towards one that it could use.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Job {
@@ -220,6 +220,11 @@ impl Writer {
         }
     }
 
+    /// `moved_at` says when a holder last took bytes of a put that is on its way. Call it when [`Self::due_at`] has come.
+    pub fn note_progress(&mut self, moved_at: impl Fn(MemberId) -> Option<Duration>) {
+        self.lines.iter_mut().for_each(|(holder, line)| line.note_progress(moved_at(*holder)));
+    }
+
     /// How much longer the office's commands take than they would with no queue.
     pub fn command_delay(&self, now: Duration) -> Duration {
         self.command_delay.get(now).unwrap_or_default()
@@ -378,16 +383,25 @@ impl Writer {
         late.into_iter().for_each(|(member, slots)| self.ask_others(now, member, slots));
     }
 
+    fn is_stuck(&self, now: Duration, open: &Open) -> bool {
+        let is_of_use = |holder: MemberId| {
+            let mut unfinished = open.copies.iter().zip(&open.job.writes).filter(|(copies, _)| !copies.is_done);
+            !self.members.is_leaving(holder)
+                && unfinished.any(|(it, write)| it.asked.contains(&holder) || it.can_use(holder, write, &self.members))
+        };
+        open.starved_since.is_some_and(|since| since + PATIENCE <= now)
+            && !self.lines.iter().any(|(holder, line)| line.has_moved_since(now - PATIENCE) && is_of_use(*holder))
+    }
+
     fn retry_the_starved(&mut self, now: Duration) {
         if self.retry_at.take_if(|at| *at <= now).is_none() {
             return;
         }
         for job in take(&mut self.starved) {
-            let Some(open) = self.placing.get_mut(&job) else { continue };
-            if open.job.kind != Kind::Commands && open.starved_since.is_some_and(|since| since + PATIENCE <= now) {
+            if self.placing.get(&job).is_some_and(|open| open.job.kind != Kind::Commands && self.is_stuck(now, open)) {
                 self.fail(job, Failure::TooFewHolders);
-                continue;
             }
+            let Some(open) = self.placing.get_mut(&job) else { continue };
             // Only the first command tries for room, so that the others do not flood the full disks.
             let is_behind = open.job.kind == Kind::Commands && self.in_order.values().next() != Some(&job);
             if open.lacks_room && is_behind {

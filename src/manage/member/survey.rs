@@ -1,5 +1,6 @@
 //! What the members say of themselves, and what an administrator should do about it.
 
+mod lines;
 mod zones;
 
 use super::Credentials;
@@ -7,7 +8,7 @@ use crate::output::{count, plain, say};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use splitmesh_api::{GroupStatus, MemberStatus, Phase, Role};
-use splitmesh_group::{MemberId, Status, admin};
+use splitmesh_group::{Member, MemberId, Removed, Status, admin};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -33,10 +34,10 @@ pub struct Survey {
     #[serde(skip)]
     next_member: MemberId,
     #[serde(skip)]
-    last_removed: Option<(MemberId, String)>,
-    /// Also of a member that has just been removed.
+    removed: Vec<Removed>,
+    /// What each member that serves says of itself.
     #[serde(skip)]
-    zones: Vec<(MemberId, String)>,
+    own_rows: Vec<Member>,
 }
 
 #[derive(Serialize)]
@@ -98,8 +99,10 @@ impl Survey {
         let mail_outlives_zone = serving.is_some_and(|it| it.mail_outlives_zone);
         let zone_can_be_lost = serving.is_some_and(|it| it.zone_can_be_lost);
         let (serving, failures_to_spare) = (serving.is_some(), serving.map_or(0, |it| it.failures_to_spare));
+        let own_row = |it: &Status| it.members.iter().find(|row| row.id == it.member && row.is_serving).cloned();
+        let own_rows = statuses.iter().filter_map(own_row).collect();
         let best = best_informed.and_then(|best| statuses.into_iter().find(|it| it.member == best.member));
-        let Status { next_member, last_removed, view, .. } = best.unwrap_or_default();
+        let Status { next_member, removed, .. } = best.unwrap_or_default();
         Self {
             serving,
             failures_to_spare,
@@ -110,8 +113,8 @@ impl Survey {
             answers,
             own,
             next_member,
-            last_removed,
-            zones: view.zones,
+            removed,
+            own_rows,
         }
     }
 
@@ -123,10 +126,10 @@ impl Survey {
         self.members.iter().any(|row| row.status.id == id && row.other_version)
     }
 
-    /// Of a member that may be removed. Also of the last that was, so that a command which was cut off can be repeated.
+    /// Of a member that may be removed. Also of the last few that were, so that a command which was cut off can be repeated.
     pub fn address_of(&self, id: MemberId) -> Result<String> {
         ensure!(!self.runs_other_version(id), "member {id} is running, under another version. {UPGRADE_ALL}");
-        let removed = self.last_removed.clone().filter(|(removed, _)| *removed == id).map(|(_, address)| address);
+        let removed = self.removed.iter().find(|it| it.id == id).map(|it| it.address.clone());
         let found = self.find(id).map(|member| member.address.clone()).or(removed);
         found.with_context(|| format!("there is no member {id}: `splitmesh member list` shows them"))
     }
@@ -304,6 +307,7 @@ impl Survey {
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
         }
         concerns.extend(self.disk_concerns());
+        concerns.extend(self.broken_lines().chain(self.members_without_relays()));
         concerns.extend(self.zone_concern(dir));
         if is_forgotten(self.own) {
             let detail = format!("the others do not know of this folder's member {}, so their disks are old", self.own);

@@ -1,4 +1,3 @@
-# Expected to fail: no mail moves for 60 s behind member
 """docs/members.md: the office "Goes on" if a member "is cut off" or "is otherwise slower than the others".
 
 The line between one member and the other two begins to drop packets of over 1,400 bytes, as a tunnel with a wrong MTU

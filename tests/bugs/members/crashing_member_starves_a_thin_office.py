@@ -1,4 +1,3 @@
-# Expected to fail: Its conversation was at members
 # Takes minutes.
 """docs/members.md: when "A member crashed, or is cut off", the office "Goes on".
 

@@ -1,4 +1,3 @@
-# Expected to fail: once that member is killed. `member list`
 """docs/members.md: five members tolerate the loss of two, and if one's disk is slow or fails, the office "Goes on".
 
 Five members have a backlog for an office that was off. While it leaves, the disk of one holder hangs: its process

@@ -1,4 +1,3 @@
-# Expected to fail: no mail moves for 45 s. /healthz
 """docs/members.md: an office of three "tolerates the loss of 1", and "A member crashed, or is cut off: Goes on".
 
 A firewall on the leader's machine begins to drop what comes to its member port. Its own calls to the others still work.

@@ -1,4 +1,3 @@
-# Expected to fail: MB of copying, 32 MiB of mail still has one copy
 # Takes minutes.
 """After a member has lost its disk, the others make its copies again, and one more failure can be spared
 (docs/copies.md).

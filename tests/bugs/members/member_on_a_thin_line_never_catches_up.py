@@ -1,4 +1,3 @@
-# Expected to fail: MB the member does not serve
 # Takes minutes.
 """A member that was stopped catches up and serves again (docs/members.md).
 

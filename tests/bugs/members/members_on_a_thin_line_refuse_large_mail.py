@@ -1,4 +1,3 @@
-# Expected to fail: tries to send 8 MiB all get 503, and `doctor` exits
 """A message may have up to 2 GiB, and a 503 `busy` passes if it is tried again (docs/api.md).
 
 Trigger: three idle members have 10 Mbit/s each way between them, so a copy of 8 MiB takes 7 s.

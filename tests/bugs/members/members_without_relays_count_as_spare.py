@@ -1,4 +1,3 @@
-# Expected to fail: but without member 1 no mail moves for 45 s
 """docs/members.md: `failures_to_spare` is "How many more members can fail before the office stops or loses mail", and
 `zone_can_be_lost` says "that the office would go on too".
 

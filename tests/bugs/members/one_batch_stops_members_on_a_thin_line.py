@@ -1,4 +1,3 @@
-# Expected to fail: two minutes after the batch no member accepts a note, and /healthz gives
 # Takes minutes.
 """A batch may have 10,000 parts, and an office whose members all run goes on (docs/api.md, docs/members.md).
 

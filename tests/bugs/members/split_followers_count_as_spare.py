@@ -1,4 +1,3 @@
-# Expected to fail: but without the leader's zone no mail moves for 45 s
 """docs/members.md: `failures_to_spare` is "How many more members can fail before the office stops or loses mail".
 
 The two members of three that do not lead cannot reach each other. Both still reach the leader, so all serve. If

@@ -1,4 +1,3 @@
-# Expected to fail: and no mail moves. A send gets
 """docs/members.md, of zones: "A change that would stop mail while some members are away is refused."
 
 Five members stand in zones a, a, a, b and c. Zone a is away, and the office goes on. One of its machines is to be moved

@@ -1,10 +1,13 @@
 //! The group's own state machine: who serves, and which of their proposals count. The replica stores it.
 
 use super::entry::{Command, Entry, Era, Item, LogId, MemberId, Membership, Payload, ProposalId, Session, Stamped};
+use super::probation::Probation;
 use super::roll::Roll;
 use super::view::View;
+use crate::tuning::MOST_MEMBERS;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,9 +37,6 @@ pub struct Checkpoint {
     /// Of the outcomes of all deliveries so far.
     #[cbor(n(8), default)]
     pub digest: Digest,
-    /// With its address, so that a replacement that was cut off can be repeated.
-    #[n(9)]
-    pub last_removed: Option<Box<(MemberId, String)>>,
     #[n(10)]
     pub end: Option<End>,
     /// Incarnations that this era has had before the present one.
@@ -48,6 +48,19 @@ pub struct Checkpoint {
     /// The last entry of each of those, but for those that ended under 0.6 or before.
     #[cbor(n(13), default)]
     pub era_ends: Vec<LogId>,
+    /// The last few, oldest first, so that a replacement that was cut off can be repeated.
+    #[cbor(n(14), default)]
+    pub removed: Vec<Removed>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct Removed {
+    #[n(0)]
+    pub id: MemberId,
+    #[n(1)]
+    pub address: String,
+    #[n(2)]
+    pub zone: Option<String>,
 }
 
 const ERAS_KEPT: usize = 16;
@@ -75,6 +88,8 @@ struct Place {
     /// It left for a planned stop. One that only fell silent may return with its process, and then waits for nobody.
     #[cbor(n(3), default)]
     has_stopped: bool,
+    #[cbor(n(4), default)]
+    probation: Probation,
 }
 
 pub enum Effect {
@@ -138,6 +153,10 @@ impl Checkpoint {
         self.digest = (self.digest.rotate_left(23) ^ outcome).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     }
 
+    pub fn is_on_probation(&self, member: MemberId, now: Duration) -> bool {
+        self.places.get(&member).is_some_and(|place| place.probation.lasts_at(now))
+    }
+
     pub fn has_removed(&self, member: MemberId) -> bool {
         member < self.next_member && !self.membership.addresses.contains_key(&member)
     }
@@ -183,9 +202,11 @@ impl Checkpoint {
         self.places.retain(|member, _| membership.addresses.contains_key(member));
         self.next_member = membership.addresses.keys().map(|id| id + 1).fold(self.next_member, MemberId::max);
         self.roll.follow(&membership);
-        let removed = self.membership.addresses.iter().find(|(member, _)| !membership.addresses.contains_key(member));
-        self.last_removed =
-            removed.map(|(&member, address)| Box::new((member, address.clone()))).or(self.last_removed.take());
+        for (&id, address) in self.membership.addresses.iter().filter(|(id, _)| !membership.addresses.contains_key(id))
+        {
+            self.removed.push(Removed { id, address: address.clone(), zone: self.roll.zones.0.get(&id).cloned() });
+        }
+        self.removed.drain(..self.removed.len().saturating_sub(MOST_MEMBERS));
         self.membership = membership;
     }
 
@@ -213,7 +234,9 @@ impl Checkpoint {
             Command::Slow(members) => self.roll.slow = members,
             Command::Stop(session, running) if self.next_sequence(session).is_some() => {
                 self.place(session.member, None);
-                self.places.entry(session.member).and_modify(|place| place.has_stopped = true);
+                self.places
+                    .entry(session.member)
+                    .and_modify(|place| (place.has_stopped, place.probation) = (true, Probation::default()));
                 let has_stopped = |voter| self.places.get(&voter).is_some_and(|place| place.has_stopped);
                 if !self.membership.is_quorum(|voter| running.contains(&voter) || !has_stopped(voter)) {
                     self.end_incarnation();
@@ -231,7 +254,16 @@ impl Checkpoint {
     }
 
     fn place(&mut self, member: MemberId, process: Option<u64>) {
-        self.places.insert(member, Place { since: self.view + 1, process, next_sequence: 0, has_stopped: false });
+        let before = self.places.get(&member);
+        let mut probation = before.map(|place| place.probation).unwrap_or_default();
+        if before.is_some_and(|place| place.process.is_some()) {
+            probation.drop_out(self.now);
+        }
+        if process.is_some() {
+            probation.enter(self.now);
+        }
+        let since = self.view + 1;
+        self.places.insert(member, Place { since, process, next_sequence: 0, has_stopped: false, probation });
     }
 
     /// Passes over repeats, items after a gap, and all from a session that has ended.

@@ -71,9 +71,10 @@ impl Roll {
         Spread::over(&self.zones.sizes(self.stayers()), losses)
     }
 
-    /// Whether those that run stand in as many zones as new mail needs.
-    pub fn has_enough_zones(&self, runs: impl Fn(&MemberId) -> bool) -> bool {
-        self.zones.sizes(self.stayers().filter(runs)).len() >= self.spread().least_zones.into()
+    /// Whether those that can hold new mail are as many, and stand in as many zones, as it needs.
+    pub fn has_enough_holders(&self, can_hold: impl Fn(&MemberId) -> bool) -> bool {
+        let zones = self.zones.sizes(self.stayers().filter(can_hold));
+        zones.len() >= self.spread().least_zones.into() && zones.iter().sum::<usize>() >= self.copies().into()
     }
 
     /// The losses to aim for: as many as were asked for, and the group's size and zones allow.

@@ -8,6 +8,7 @@ use super::committing::sequencer::submit;
 use super::process::Process;
 use super::report::own_pulse;
 use crate::agreed::entry::{Command, Condition, MemberId, Membership, is_majority, next_index};
+use crate::agreed::roll::Roll;
 use crate::net::wire::{Pulse, Reply};
 use crate::raft::Raft;
 use crate::task::spawn;
@@ -189,6 +190,21 @@ pub fn object_to_removal(process: &Process, member: MemberId) -> Option<Reply> {
             // One may only be restarting, as the removal itself can make it do.
             Some(Reply::NotYet(format!("without member {member}, too few of the voters are running")))
         }
-        () => None,
+        () => why_mail_would_stop(process, |roll| roll.retire(member, false, false)).map(Reply::NotYet),
     }
+}
+
+/// The one check on every change of the roll. A change that finds mail stopped already may be what mends that.
+fn why_mail_would_stop(process: &Process, change: impl FnOnce(&mut Roll)) -> Option<String> {
+    let (before, full) = (process.applied().roll.clone(), process.replica.holdings().full);
+    let mut after = before.clone();
+    change(&mut after);
+    let stops_without = |lacking: &[MemberId]| {
+        let can_hold = |member: &MemberId| !process.is_silent(*member) && !lacking.contains(member);
+        before.has_enough_holders(can_hold) && !after.has_enough_holders(can_hold)
+    };
+    let cure =
+        [(&[][..], "start another member"), (&full, "free some disk")].into_iter().find(|it| stops_without(it.0))?.1;
+    let (copies, apart) = (after.copies(), if after.spread().least_zones > 1 { " in two zones" } else { "" });
+    Some(format!("each message would need {copies} members{apart}, and mail would stop: {cure} first"))
 }

@@ -8,7 +8,7 @@ mod margin;
 use super::process::Process;
 use super::process::matches::Dispute;
 use crate::agreed::entry::next_index;
-use crate::net::wire::Pulse;
+use crate::net::wire::{FewMembers, Pulse};
 use crate::status::{Member, Phase, Role, Status};
 use margin::Margin;
 use std::time::Duration;
@@ -37,6 +37,8 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_slow: health.slowness.is_slow,
         flaw,
         logged,
+        unheard: FewMembers::of(health.contacts.keys().copied().filter(|&member| health.is_silent(member))),
+        lacks_relays: health.lacks_relays,
     }
 }
 
@@ -91,6 +93,8 @@ fn status(process: &Process) -> Status {
             is_disk_full: holdings.full.contains(&id),
             is_slow: applied.roll.slow.contains(&id),
             is_strained: pulse.is_none_or(|pulse| pulse.is_strained),
+            unheard: pulse.map(|pulse| pulse.unheard.to_vec()).unwrap_or_default(),
+            lacks_relays: pulse.is_some_and(|pulse| pulse.lacks_relays),
             is_leaving: applied.roll.is_leaving(id),
             lag: pulse.map(|pulse| {
                 pulse.committed.max(if Some(id) == leader { 0 } else { committed }).saturating_sub(pulse.applied)
@@ -99,7 +103,8 @@ fn status(process: &Process) -> Status {
                 .map(|silence| Duration::from_secs(if health.is_silent(id) { silence.as_secs() } else { 0 })),
         }
     });
-    let margin = Margin { applied: &applied, membership: &membership, holdings: &holdings, is_serving: &is_serving };
+    let members: Vec<_> = members.collect();
+    let margin = Margin::new(&applied, &membership, &holdings, &members);
     let voters_bear = membership.voters.iter().map(|voters| (voters.len() as u8 - 1) / 2).min().unwrap_or(0);
     Status {
         member: process.me,
@@ -107,9 +112,9 @@ fn status(process: &Process) -> Status {
         phase,
         leader,
         view: applied.view(is_own),
-        members: members.collect(),
         next_member: applied.next_member,
-        last_removed: applied.last_removed.as_deref().cloned(),
+        removed: applied.removed.clone(),
+        is_on_probation: applied.is_on_probation(process.me, process.now()),
         failures_to_spare: margin.failures_to_spare(),
         mail_outlives_zone: margin.mail_outlives_zone(),
         zone_can_be_lost: margin.zone_can_be_lost(),
@@ -117,5 +122,6 @@ fn status(process: &Process) -> Status {
         times_outvoted: process.matching.times_outvoted() + process.damage.lock().times_replaced,
         is_intact: process.matching.is_intact(),
         is_last_resort,
+        members,
     }
 }

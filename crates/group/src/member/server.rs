@@ -104,7 +104,7 @@ fn answer_member<'a>(
         return at_once(Reply::Unable);
     }
     match request {
-        Request::Pulse => at_once(Reply::Pulse(report::own_pulse(process))),
+        Request::Pulse => ready((Reply::Pulse(report::own_pulse(process)), blob)).boxed(),
         Request::Poll => later(start::answer(process, caller)),
         _ if process.peers.process(caller.member).is_some_and(|met| met != caller.process) => at_once(Reply::Unable),
         Request::Raft(request) => later(following::answer(process, request)),

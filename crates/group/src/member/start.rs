@@ -28,7 +28,7 @@ use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Of a learner that is ahead of every voter. It may be damaged.
 const MOST_COPIES_TRIED: u32 = 9;
@@ -244,7 +244,8 @@ pub fn leave_testament(process: &Process, is_heard: impl Fn(MemberId) -> bool) {
 async fn fence(process: &Process, answers: &[Answer]) -> bool {
     let leaders = answers.iter().filter(|answer| answer.member != process.me && answer.ballot.member == answer.member);
     let Some(leader) = leaders.max_by_key(|answer| answer.ballot) else { return false };
-    matches!(process.peers.tell(leader.member, Lane::Log, &Request::Submit(Command::Fence)).await, Some(Reply::Done))
+    let call = process.peers.tell(leader.member, Lane::Log, &Request::Submit(Command::Fence));
+    matches!(timeout(process.tuning.disk_patience, call).await, Ok(Some(Reply::Done)))
 }
 
 /// Answers only a process that can be reached at its member's address, so that a clone never starts.

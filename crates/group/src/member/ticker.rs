@@ -80,7 +80,7 @@ fn check_health(process: &Process, membership: &Membership) {
     standing.has_caught_up |= is_running && is_whole && applied.is_some() && applied >= standing.floor;
     drop(standing);
 
-    let (is_overloaded, is_damaged) = (process.replica.holdings().is_overloaded, process.is_damaged());
+    let (holdings, is_damaged) = (process.replica.holdings(), process.is_damaged());
     if is_damaged {
         process.damage_found.notify_one();
     }
@@ -90,11 +90,16 @@ fn check_health(process: &Process, membership: &Membership) {
     let is_led = health.hears_leader() && leader.is_some_and(|leader| !health.is_silent(leader));
     health.leaderless = count(health.leaderless, is_running && !is_led);
     health.broken = count(health.broken, !is_whole || process.log.is_failing());
-    health.has_quorum = membership.id.is_none() || membership.is_quorum(|member| !health.is_silent(member));
+    let hears_most = membership.is_quorum(|member| !health.is_silent(member));
+    let can_call = |member| health.pulse(member).is_none_or(|pulse| !pulse.unheard.has(process.me));
+    let is_mutual = membership.is_quorum(|member| !health.is_silent(member) && can_call(member));
+    health.one_way = count(health.one_way, hears_most && !is_mutual);
+    health.has_quorum = membership.id.is_none() || hears_most && !health.is_beyond_call();
     let heard = leader.and_then(|leader| health.pulse(leader)).map_or(0, |pulse| pulse.committed);
     let committed = heard.max(next_index(*process.committed.borrow()));
     health.note_progress(committed, next_index(applied), next_index(process.matching.matched()));
-    (health.is_overloaded, health.is_damaged) = (is_overloaded, is_damaged);
+    (health.is_overloaded, health.lacks_relays) = (holdings.is_overloaded, holdings.lacks_relays);
+    health.is_damaged = is_damaged;
     health.is_disputed = process.matching.dispute().is_some();
     if let Some(why) = health.ailment() {
         process.outbox.give_up(why);

@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Stands in for no limit.
 pub const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
+/// The call of a frame that asks for a sign of life. Its reply shows no progress.
+const PROBE: u64 = u64::MAX;
 
 #[derive(Clone)]
 pub struct Dialler {
@@ -29,7 +31,7 @@ pub struct Link {
     frames: mpsc::UnboundedSender<Frame>,
     calls: Arc<Mutex<Calls>>,
     patience: Duration,
-    slowest_link: usize,
+    slowest_disk: usize,
     /// Says how it ended, if the other end ended it.
     pub broken: Option<oneshot::Receiver<Break>>,
     _on_drop: oneshot::Sender<()>,
@@ -48,6 +50,15 @@ struct Calls {
     count: u64,
     backlog: usize,
     failed_at: Option<Instant>,
+    /// When more of a long frame last arrived, at either end.
+    moved_at: Option<Instant>,
+}
+
+impl Calls {
+    fn is_overdue(&self, now: Instant) -> bool {
+        let oldest = self.open.values().find(|call| call.patience < FOR_EVER);
+        oldest.is_some_and(|call| call.sent_at.max(self.moved_at.unwrap_or(call.sent_at)) + call.patience <= now)
+    }
 }
 
 /// Fails the calls however the link's task ends, even with its runtime.
@@ -61,13 +72,14 @@ impl Drop for FailOnDrop {
 
 struct Call {
     bytes: usize,
-    deadline: Instant,
+    sent_at: Instant,
+    patience: Duration,
     reply: oneshot::Sender<(Reply, Bytes)>,
 }
 
 impl Dialler {
-    /// The link fails if `admit` refuses the process that answers, if a call waits longer than `patience`, or if the
-    /// connection goes silent under a call.
+    /// The link fails if `admit` refuses the process that answers, if a call waits longer than `patience` while no bytes
+    /// move, or if the connection goes silent under a call.
     pub fn dial(
         &self,
         address: &str,
@@ -77,9 +89,9 @@ impl Dialler {
     ) -> Link {
         let ((frames, to_send), (on_drop, dropped)) = (mpsc::unbounded_channel(), oneshot::channel());
         let (calls, dialler, address) = (Arc::<Mutex<Calls>>::default(), self.clone(), address.to_owned());
-        let ((tell_break, broken), slowest_link) = (oneshot::channel(), self.tuning.slowest_link);
+        let ((tell_break, broken), slowest_disk) = (oneshot::channel(), self.tuning.slowest_disk);
         let link =
-            Link { frames, calls: calls.clone(), patience, slowest_link, broken: Some(broken), _on_drop: on_drop };
+            Link { frames, calls: calls.clone(), patience, slowest_disk, broken: Some(broken), _on_drop: on_drop };
         let calls = FailOnDrop(calls);
         spawn(async move {
             let calls = calls;
@@ -119,7 +131,9 @@ async fn carry(
                 let Some(frame) = frame else { return Some(Break::Closed) };
                 quiet_ticks = 0;
                 let mut calls = calls.lock();
-                if let Some(call) = calls.open.remove(&frame.call) {
+                if frame.call == Frame::default().call {
+                    calls.moved_at = Some(Instant::now());
+                } else if let Some(call) = calls.open.remove(&frame.call) {
                     calls.backlog -= call.bytes;
                     _ = call.reply.send((decode(&frame.head).unwrap_or(Reply::Unable), frame.blob));
                 }
@@ -131,14 +145,14 @@ async fn carry(
                 }
             }
             () = &mut tick, if is_ticking => {
-                let (deadline, now) = (calls.lock().open.values().next().map(|call| call.deadline), Instant::now());
-                is_ticking = deadline.is_some();
+                let now = Instant::now();
+                is_ticking = !calls.lock().open.is_empty();
                 quiet_ticks = if is_ticking { quiet_ticks + 1 } else { 0 };
-                if deadline.is_some_and(|deadline| deadline <= now) || quiet_ticks > 2 * tuning.silence {
+                if calls.lock().is_overdue(now) || quiet_ticks > 2 * tuning.silence {
                     return None;
                 }
                 if quiet_ticks == 2 {
-                    connection.outgoing.send(Frame::default()).ok()?;
+                    connection.outgoing.send(Frame { call: PROBE, ..Frame::default() }).ok()?;
                 }
                 tick.as_mut().reset(now + tuning.tick);
             }
@@ -157,9 +171,12 @@ impl Link {
             calls.count += 1;
             calls.backlog += bytes;
             frame.call = calls.count;
-            let deadline =
-                Instant::now() + self.patience + Duration::from_secs((calls.backlog / self.slowest_link) as u64);
-            calls.open.insert(frame.call, Call { bytes, deadline, reply });
+            let patience = match request {
+                // Its bytes go on to the other voters, out of this link's sight. A repeat would only queue behind them.
+                Request::Submit(_) => FOR_EVER,
+                _ => self.patience + Duration::from_secs((calls.backlog / self.slowest_disk) as u64),
+            };
+            calls.open.insert(frame.call, Call { bytes, sent_at: Instant::now(), patience, reply });
             _ = self.frames.send(frame);
         }
         async { wait.await.ok() }
@@ -173,6 +190,10 @@ impl Link {
     /// Bytes of requests that await their replies.
     pub fn backlog(&self) -> usize {
         self.calls.lock().backlog
+    }
+
+    pub fn moved_at(&self) -> Option<Instant> {
+        self.calls.lock().moved_at
     }
 
     /// Whether it failed long enough ago to dial again.

@@ -84,8 +84,11 @@ impl Operator {
         let patience = self.dialler.tuning.admin_patience;
         let mut deadline = Instant::now() + patience;
         let mut why_not = "no leader confirmed the change: more than half of the voters must be running".to_owned();
+        let mut silence = None;
         while Instant::now() < deadline {
-            let found = self.survey().await?;
+            // All may be busy or restarting for a moment, also for this very change.
+            silence = None;
+            let found = self.survey().await.map_err(|error| silence = Some(error)).unwrap_or_default();
             // A member that has answered once is living, however long it is away while its copies are made.
             if let Request::Remove(member, condition) = &mut request
                 && found.get(member).is_some_and(|(_, it)| !matches!(it.phase, Phase::Refused(_) | Phase::Removed))
@@ -108,7 +111,7 @@ impl Operator {
             }
             sleep(self.dialler.tuning.tick).await;
         }
-        Err(Error::Refused(why_not))
+        Err(silence.unwrap_or(Error::Refused(why_not)))
     }
 }
 

@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 /// Each has its own connection, so that none waits behind another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +24,9 @@ pub enum Lane {
     Ask,
     Transfer(u8),
 }
+
+/// More than a jumbo frame.
+static PADDING: [u8; 9216] = [0; 9216];
 
 /// Of each member, so many processes are remembered.
 pub const PROCESSES_KEPT: usize = 64;
@@ -49,6 +53,8 @@ struct Known {
     met: Met,
     callers: BTreeSet<MemberId>,
     round_trips: BTreeMap<MemberId, Duration>,
+    /// A link to each has failed since it last answered a padded pulse.
+    doubted: BTreeSet<MemberId>,
 }
 
 impl Peers {
@@ -132,10 +138,29 @@ impl Peers {
                 let breaks = self.breaks.clone();
                 spawn(async move { _ = broken.await.map(|how| breaks.send((member, how))) });
             }
-            known.links.insert((member, lane), link);
+            if known.links.insert((member, lane), link).is_some() && lane != Lane::Control {
+                known.doubted.insert(member);
+            }
         }
         let call = known.links.get(&(member, lane)).map(|link| link.call(request, blob));
         async { call?.await }
+    }
+
+    /// A line may pass small packets and drop full ones. So after a link has failed, a pulse must carry some each way.
+    pub async fn pulse(self: &Arc<Self>, member: MemberId) -> Option<Reply> {
+        let is_doubted = self.known.lock().doubted.contains(&member);
+        let padding = Bytes::from_static(if is_doubted { &PADDING } else { &[] });
+        let (reply, _) = self.call(member, Lane::Control, &Request::Pulse, padding).await?;
+        if is_doubted {
+            self.known.lock().doubted.remove(&member);
+        }
+        Some(reply)
+    }
+
+    /// When bytes of a long request or answer last moved on one of these lanes.
+    pub fn moved_at(&self, member: MemberId, lanes: Range<u8>) -> Option<Instant> {
+        let links = &self.known.lock().links;
+        lanes.filter_map(|lane| links.get(&(member, Lane::Transfer(lane)))?.moved_at()).max()
     }
 
     /// A later lane is used only under load, since TCP starts slowly on a connection that has been idle.

@@ -5,6 +5,7 @@ use crate::agreed::entry::{Ballot, Command, Condition, Entry, Era, LogId, Member
 use crate::codec::encode;
 use crate::host::Frame;
 use crate::replica::Flaw;
+use crate::tuning::MOST_MEMBERS;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -37,6 +38,7 @@ pub struct Speaker {
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Request {
+    /// Its blob comes back with the reply.
     #[n(0)]
     Pulse,
     #[n(1)]
@@ -242,6 +244,30 @@ pub struct Pulse {
     /// The index after the last entry of its log. `None` while it awaits an upgrade, which decides that.
     #[n(13)]
     pub logged: Option<u64>,
+    /// Those that do not answer its own pulses.
+    #[cbor(n(14), default)]
+    pub unheard: FewMembers,
+    #[cbor(n(15), default)]
+    pub lacks_relays: bool,
+}
+
+/// As many as a group can have.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+#[cbor(transparent)]
+pub struct FewMembers(#[n(0)] [Option<MemberId>; MOST_MEMBERS]);
+
+impl FewMembers {
+    pub fn of(mut members: impl Iterator<Item = MemberId>) -> Self {
+        Self(std::array::from_fn(|_| members.next()))
+    }
+
+    pub fn has(&self, member: MemberId) -> bool {
+        self.0.contains(&Some(member))
+    }
+
+    pub fn to_vec(self) -> Vec<MemberId> {
+        self.0.into_iter().flatten().collect()
+    }
 }
 
 /// What a member tells one that is starting.

@@ -15,12 +15,21 @@ use tokio::time::{Instant, sleep_until};
 /// A machine.
 pub type Site = usize;
 
+const PACKET: usize = 1400;
+const PACKET_TIME: Duration = Duration::from_millis(10);
+
 #[derive(Default)]
 pub struct Cuts {
     /// From the first to the second.
     pub paths: BTreeSet<(Site, Site)>,
     /// As `paths`, but only for new connections.
     pub dials: BTreeSet<(Site, Site)>,
+    /// As `dials`, and also for the connections that the first has already made.
+    pub walls: BTreeSet<(Site, Site)>,
+    /// As `paths`, but only for frames that fill a packet.
+    pub narrow: BTreeSet<(Site, Site)>,
+    /// These carry a packet in [`PACKET_TIME`].
+    pub thin: BTreeSet<(Site, Site)>,
     pub unpowered: BTreeSet<Site>,
     /// Raising a site's count breaks its connections, and loses what is under way.
     pub resets: BTreeMap<Site, u32>,
@@ -80,6 +89,7 @@ impl Net {
         let resets = move |cuts: &Cuts| [from, to].map(|site| cuts.resets.get(&site).copied());
         let hushes = move |cuts: &Cuts| cuts.hushes.get(&dial).copied();
         let (at_first, hushes_at_first) = (resets(&cuts.borrow()), hushes(&cuts.borrow()));
+        let called = if dial.0 == from { to } else { from };
         let (set_off, mut under_way) = mpsc::unbounded_channel();
         spawn_as(0, async move {
             loop {
@@ -98,11 +108,22 @@ impl Net {
                 if due > Instant::now() {
                     sleep_until(due).await;
                 }
-                let is_open = |cuts: &Cuts| cuts.is_open(from, to) && hushes(cuts) == hushes_at_first;
+                let is_open = |cuts: &Cuts| {
+                    cuts.is_open(from, to) && hushes(cuts) == hushes_at_first && !cuts.walls.contains(&(dial.0, called))
+                };
                 if resets(&cuts.wait_for(is_open).await.unwrap()) != at_first {
                     return;
                 }
                 for frame in frames {
+                    for _ in 0..(frame.head.len() + frame.blob.len()) / PACKET {
+                        if cuts.borrow().narrow.contains(&(from, to)) {
+                            _ = cuts.wait_for(|cuts| !cuts.narrow.contains(&(from, to))).await;
+                        }
+                        if cuts.borrow().thin.contains(&(from, to)) {
+                            sleep_until(Instant::now() + PACKET_TIME).await;
+                            _ = arrived.try_send(Frame::default());
+                        }
+                    }
                     _ = arrived.send(frame).await;
                 }
             }

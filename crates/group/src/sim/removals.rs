@@ -35,6 +35,31 @@ fn a_living_member_that_is_away_while_it_is_removed_is_not_taken_for_dead() {
 }
 
 #[test]
+fn a_removal_outlasts_a_moment_in_which_no_member_answers() {
+    with_group(3, 5, |world| async move {
+        world.computer(2).is_leaving = true;
+        world.net.cuts.send_modify(|cuts| cuts.unpowered.extend(0..3));
+        let meanwhile = async {
+            pause(5000..=5000).await;
+            world.net.cuts.send_modify(|cuts| cuts.unpowered.clear());
+        };
+        join(world.operator().remove(2, false), meanwhile).await.0.unwrap();
+    });
+}
+
+#[test]
+fn no_change_is_made_that_would_leave_too_few_members_with_room() {
+    with_group(5, 2, |world| async move {
+        world.operator().tolerate(1).await.unwrap();
+        report(&world, |view| Holdings { full: vec![2, 3, 4], ..Holdings::none(view) });
+        pause(3000..=3000).await;
+        for outcome in [world.operator().tolerate(2).await, world.operator().remove(1, false).await] {
+            assert!(outcome.unwrap_err().to_string().contains("mail would stop: free some disk"));
+        }
+    });
+}
+
+#[test]
 fn a_dead_member_goes_with_a_last_copy_only_if_that_is_asked_for() {
     with_group(3, 5, |world| async move {
         report(&world, |view| Holdings { needed: vec![2], last_holders: vec![2], ..Holdings::none(view) });

@@ -44,19 +44,19 @@ async fn end(world: &World, site: Site, how: End) {
     }
 }
 
-fn serves(world: &World, site: Site) -> bool {
+pub fn serves(world: &World, site: Site) -> bool {
     let node = world.node(site).filter(|node| !node.toy.told.lock().must_restart);
     node.is_some_and(|node| node.process.status.borrow().phase == Phase::Serving)
 }
 
-fn shuffled(count: usize) -> Vec<Site> {
+pub fn shuffled(count: usize) -> Vec<Site> {
     let mut sites = Vec::from_iter(0..count);
     fastrand::shuffle(&mut sites);
     sites
 }
 
 /// Grows under load. Also gives the members' folders as they were at each size.
-async fn grow(layout: &str) -> (Arc<World>, Vec<Vec<(Seat, Image)>>) {
+pub async fn grow(layout: &str) -> (Arc<World>, Vec<Vec<(Seat, Image)>>) {
     let (world, mut folders) = (World::grow(1, Tuning::default(), 1..=4, Oracle::default()).await, Vec::new());
     world.restarts_gently.store(true, Ordering::Relaxed);
     *world.longest_gap.lock() = Some(200);
@@ -151,7 +151,7 @@ async fn restart_in_turn((layout, away, gone_by, restarted_by, false_starts): (&
 }
 
 /// Runs one case in `stride`, and names all that fail. `CASE=7` runs only that one, and prints its log.
-fn sweep<C: Copy + Debug + Send + Sync, F>(cases: &[C], (stride, threads): (usize, usize), scenario: fn(C) -> F)
+pub fn sweep<C: Copy + Debug + Send + Sync, F>(cases: &[C], (stride, threads): (usize, usize), scenario: fn(C) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
@@ -196,8 +196,8 @@ fn restarts(extent: (usize, usize)) {
     sweep(&cases, extent, restart_in_turn);
 }
 
-const SAMPLE: (usize, usize) = (13, 1);
-const WHOLE: (usize, usize) = (1, 4);
+pub const SAMPLE: (usize, usize) = (13, 1);
+pub const WHOLE: (usize, usize) = (1, 4);
 
 #[test]
 fn old_disks_found_no_office_of_their_own() {

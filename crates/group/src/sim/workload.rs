@@ -20,13 +20,21 @@ pub struct Node {
 
 impl Node {
     pub fn propose(&self) -> impl Future<Output = Result<(), ProposeError>> + use<> {
+        self.propose_at_least(0)
+    }
+
+    pub fn propose_at_least(&self, bytes: usize) -> impl Future<Output = Result<(), ProposeError>> + use<> {
         let (toy, stay) = (self.toy.clone(), self.toy.told.lock().stay.unwrap_or_default());
         let (mut oracle, process) = (self.toy.oracle.lock(), self.process.clone());
         let tag = oracle.proposals.len() as Tag;
         let after = self.last_proposal.lock().replace((stay, tag)).filter(|&(then, _)| then == stay);
         oracle.proposals.push(Proposal { stay, after: after.map(|(_, tag)| tag), outcome: None });
         let ((outcome, wait), session) = (oneshot::channel(), process.outbox.session());
-        process.outbox.propose(tag, tag.to_le_bytes().repeat(1 + tag as usize % 5).into(), outcome);
+        process.outbox.propose(
+            tag,
+            tag.to_le_bytes().repeat(1 + tag as usize % 5 + bytes / size_of::<Tag>()).into(),
+            outcome,
+        );
         wait.map(|outcome| outcome.expect("every proposal has an outcome")).inspect(move |&outcome| {
             assert!(outcome.is_ok() || session.is_none() || process.outbox.session() != session, "{tag} failed alone");
             let was_applied = toy.told.lock().tickets.remove(&tag);

@@ -4,9 +4,10 @@
 use super::proposal::Action;
 use super::proposer::Proposer;
 use crate::runtime::Mailbox;
-use splitmesh_group::MemberId;
+use splitmesh_group::{MemberId, Status};
 use splitmesh_protocol::{Readiness, ShardMap};
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -14,9 +15,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STRAINED_LOOKS: u32 = 2;
 /// Looks for which another has not been strained before it is given one.
 const CALM_LOOKS: u32 = 6;
+/// Looks for which a member may be making its links, before the others count it as having none.
+const LINKING_LOOKS: u32 = 10;
 
 pub async fn run(proposer: Proposer, driver: Mailbox) {
-    let (member, mut strain) = (proposer.shared.member, Strain::default());
+    let (member, mut strain, mut unlinked_looks) = (proposer.shared.member, Strain::default(), 0u32);
     loop {
         if let Some((spell, is_over)) = proposer.shared.writing.lone_spell() {
             driver.ask(move |office, _, now| office.on_lone_spell(now, spell, is_over)).await;
@@ -27,11 +30,16 @@ pub async fn run(proposer: Proposer, driver: Mailbox) {
                 *proposer.shared.hearsay.known_outgrown.lock() = Some(spell);
             }
         }
-        let Some(is_ready) = driver.ask(|office, _, _| office.is_ready()).await else { return };
-        let is_ready = is_ready && proposer.shared.copies.placement.lock().can_own_conversations(member);
+        let Some(is_linked) = driver.ask(|office, _, _| office.is_ready()).await else { return };
+        unlinked_looks = if is_linked { 0 } else { unlinked_looks.saturating_add(1) };
+        proposer.shared.hearsay.lacks_relays.store(unlinked_looks > LINKING_LOOKS, Relaxed);
+        let Some(status) = proposer.shared.writing.group().map(|group| group.status().borrow().clone()) else { return };
         let view_state = proposer.shared.to_office.view_state.borrow().clone();
         let owners = view_state.shard_map.owners();
-        let taker = strain.look(member, &proposer.shared.writing.strain(), &view_state.shard_map);
+        let is_fit = proposer.shared.copies.placement.lock().can_own_conversations(member) && !status.is_on_probation;
+        let is_ready = is_linked && (is_fit || is_last_resort(&status, &owners));
+        let strained = status.members.iter().map(|it| (it.id, it.is_strained)).collect();
+        let taker = strain.look(member, &strained, &view_state.shard_map);
         // The last owner keeps all, so there is nothing to say.
         let has_changed = is_ready != owners.contains(&member) && owners != [member];
         let report = if has_changed { Some(is_ready.into()) } else { taker.map(Readiness::Strained) };
@@ -40,6 +48,11 @@ pub async fn run(proposer: Proposer, driver: Mailbox) {
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
+}
+
+/// A member that is slow, full or on probation still carries mail better than one that has no links.
+fn is_last_resort(status: &Status, owners: &[MemberId]) -> bool {
+    status.members.iter().filter(|it| it.id != status.member && owners.contains(&it.id)).all(|it| it.lacks_relays)
 }
 
 #[derive(Default)]

@@ -96,6 +96,7 @@ impl Replica for StoreReplica {
             needed: held.needed,
             last_holders: held.last_holders,
             is_overloaded,
+            lacks_relays: self.shared.hearsay.lacks_relays.load(Relaxed),
             full: members.ids().filter(|id| !members.takes_new_mail(*id)).collect(),
         };
         let holders = self.shared.hearsay.history_holders.lock();

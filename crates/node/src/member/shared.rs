@@ -93,6 +93,7 @@ pub struct Hearsay {
     pub history_holders: Mutex<Option<Vec<Session>>>,
     /// Those that are leaving, and for which one that stays has found its database sound.
     pub may_go: Mutex<Vec<MemberId>>,
+    pub lacks_relays: AtomicBool,
 }
 
 /// What goes to the office's driver and its API.

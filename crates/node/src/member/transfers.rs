@@ -24,6 +24,10 @@ const READS: Range<u8> = 0..1;
 const PUTS: Range<u8> = 1..9;
 /// After a read from a holder has failed.
 const ASKED_LAST_FOR: Duration = Duration::from_secs(30);
+/// A holder's disk may hang while its process answers. A read is given up once no bytes have come for this long,
+const READ_PATIENCE: Duration = Duration::from_secs(8);
+/// or for this long if the holder does not serve.
+const SHORT_READ_PATIENCE: Duration = Duration::from_secs(2);
 
 /// It is sent by position, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -68,6 +72,25 @@ impl Transfers {
         let answer = self.group.transfer(holder, PUTS, Transfer { head: head(&Request::Put(put)), content });
         let stored = |answer: Transfer| postcard::from_bytes(&answer.head).ok();
         answer.map(move |answer| answer.ok().and_then(stored).unwrap_or(Err(Refusal::Unable))).boxed()
+    }
+
+    pub fn since_put_moved(&self, holder: MemberId) -> Option<Duration> {
+        self.group.since_transfer_moved(holder, PUTS)
+    }
+
+    async fn while_moving(&self, holder: MemberId, mut read: BoxFuture<'static, Option<Bytes>>) -> Option<Bytes> {
+        let began = Instant::now();
+        loop {
+            if let Ok(bytes) = tokio::time::timeout(SHORT_READ_PATIENCE, &mut read).await {
+                return bytes;
+            }
+            let serves = self.shared.copies.placement.lock().members.session_of(holder).is_some();
+            let still_for =
+                self.group.since_transfer_moved(holder, READS).unwrap_or(Duration::MAX).min(began.elapsed());
+            if still_for >= if serves { READ_PATIENCE } else { SHORT_READ_PATIENCE } {
+                return None;
+            }
+        }
     }
 
     /// Begins at once. `None` if the member does not answer.
@@ -133,11 +156,14 @@ impl Peers for Transfers {
     }
 
     fn read(&self, member: MemberId, ranges: Vec<Range<u64>>) -> BoxFuture<'static, Option<Bytes>> {
-        let shared = self.shared.clone();
-        let note_failure = move |bytes: &Option<Bytes>| {
-            shared.copies.failed_reads.lock().extend(bytes.is_none().then(|| (member, Instant::now())));
-        };
-        self.ask(member, &Request::Read(ranges)).inspect(note_failure).boxed()
+        let (transfers, read) = (self.clone(), self.ask(member, &Request::Read(ranges)));
+        // The caller may have no timers.
+        let watched = self.runtime.spawn(async move {
+            let bytes = transfers.while_moving(member, read).await;
+            transfers.shared.copies.failed_reads.lock().extend(bytes.is_none().then(|| (member, Instant::now())));
+            bytes
+        });
+        watched.map(|bytes| bytes.ok().flatten()).boxed()
     }
 
     fn suspect(&self, member: MemberId, address: Address) {

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use splitmesh_group::{Group, MemberId, ProposeError, Role};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
 use splitmesh_roster::LoneSpell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -44,14 +43,6 @@ impl Writing {
     pub fn connect(&self, transfers: Option<Transfers>) {
         let earlier = std::mem::replace(&mut self.state.lock().transfers, transfers);
         drop(earlier);
-    }
-
-    /// Whether each member is overloaded, or behind the log.
-    pub fn strain(&self) -> BTreeMap<MemberId, bool> {
-        let Some(status) = self.state.lock().transfers.as_ref().map(|it| it.group.status()) else {
-            return BTreeMap::new();
-        };
-        status.borrow().members.iter().map(|member| (member.id, member.is_strained)).collect()
     }
 
     /// The present one, or else the last that there can have been, and whether it is over. All but one of today's members
@@ -127,10 +118,18 @@ impl Writing {
                 continue;
             };
             if tokio::time::timeout_at((self.started + at).into(), is_due_sooner).await.is_err() {
-                self.state.lock().wakes_at = None;
-                self.drive(|_, _| {});
+                self.on_timer();
             }
         }
+    }
+
+    fn on_timer(&self) {
+        let (state, now) = (&mut *self.state.lock(), self.started.elapsed());
+        state.wakes_at = None;
+        if let Some(transfers) = &state.transfers {
+            state.writer.note_progress(|holder| Some(now.saturating_sub(transfers.since_put_moved(holder)?)));
+        }
+        self.act(state, now);
     }
 }
 

@@ -51,6 +51,9 @@ pub struct Line {
     answered_at: Duration,
     /// A moving average.
     answer_time: Duration,
+    /// When the holder last stored a put, or took more bytes of one.
+    moved_at: Option<Duration>,
+    has_refused_last_put: bool,
 }
 
 fn total(slots: &[Slot]) -> u64 {
@@ -73,6 +76,8 @@ impl Line {
             rests_until,
             answered_at,
             answer_time,
+            moved_at: None,
+            has_refused_last_put: false,
         }
     }
 
@@ -82,6 +87,15 @@ impl Line {
 
     pub fn is_ready(&self, now: Duration) -> bool {
         self.rests_until <= now && self.puts.values().all(|put| !put.is_late)
+    }
+
+    pub fn note_progress(&mut self, at: Option<Duration>) {
+        self.moved_at = self.moved_at.max(at);
+    }
+
+    /// Bytes that go to a holder which then refuses them are no progress.
+    pub fn has_moved_since(&self, since: Duration) -> bool {
+        self.moved_at > Some(since) && !self.has_refused_last_put
     }
 
     /// The least loaded line takes the next blob.
@@ -142,6 +156,7 @@ impl Line {
         self.bytes_under_way -= total(&slots);
         self.new_mail_under_way -= if slots[0].is_new_mail { total(&slots) } else { 0 };
         self.delay.note(now, sent_at);
+        (self.moved_at, self.has_refused_last_put) = (Some(now), refusal.is_some());
         if refusal == Some(&Refusal::Unable) {
             self.rests_until = now + REST;
         }

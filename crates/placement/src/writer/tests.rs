@@ -58,6 +58,23 @@ fn what_waits_while_all_holders_are_late_goes_as_soon_as_one_answers() {
 }
 
 #[test]
+fn a_request_fails_only_once_its_bytes_have_stopped_moving() {
+    let fails_at = |moves_until: Duration| {
+        let mut writer = writer();
+        submit(&mut writer, Duration::ZERO, 8 << 20);
+        puts(&mut writer, Duration::ZERO);
+        loop {
+            let now = writer.due_at().unwrap();
+            writer.note_progress(|holder| (holder == 2).then_some(now.min(moves_until)));
+            if std::iter::from_fn(|| writer.poll(now)).any(|action| matches!(action, Action::Fail { .. })) {
+                return now.as_secs();
+            }
+        }
+    };
+    assert_eq!([0, 60].map(Duration::from_secs).map(fails_at), [6, 65]);
+}
+
+#[test]
 fn a_busy_holder_has_one_window_under_way_and_nothing_is_written_twice() {
     let mut writer = writer();
     (0..64).for_each(|_| submit(&mut writer, Duration::ZERO, 256 << 10));

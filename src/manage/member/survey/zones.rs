@@ -12,7 +12,8 @@ pub const REMAKE_A_ZONE: &str = "Start the other members, or mend the network be
 
 impl Survey {
     pub fn zone_of(&self, id: MemberId) -> Option<String> {
-        self.zones.iter().find(|(member, _)| *member == id).map(|(_, zone)| zone.clone())
+        let removed = self.removed.iter().find(|it| it.id == id).map(|it| &it.zone);
+        self.find(id).map(|member| &member.zone).or(removed)?.clone()
     }
 
     /// Empty at an office that has no zones.

@@ -23,10 +23,13 @@ pub struct Health {
     /// Ticks for which its replica has not been whole, or its log has failed.
     pub broken: u32,
     pub has_quorum: bool,
+    /// Ticks for which the voters that answer it have been a majority only with those that cannot call it.
+    pub one_way: u32,
     /// Whether its replica differs from another.
     pub is_disputed: bool,
     pub is_damaged: bool,
     pub is_overloaded: bool,
+    pub lacks_relays: bool,
     pub slowness: Slowness,
     applying: Stall,
     matching: Stall,
@@ -76,11 +79,13 @@ impl Health {
             leaderless: 0,
             broken: 0,
             has_quorum: true,
+            one_way: 0,
             heartbeat_in_hand,
             owed,
             is_disputed: false,
             is_damaged: false,
             is_overloaded: false,
+            lacks_relays: false,
             slowness: Slowness::default(),
             applying,
             matching,
@@ -109,6 +114,11 @@ impl Health {
     /// The last pulse of a member that still answers.
     pub fn pulse(&self, member: MemberId) -> Option<Pulse> {
         Some(self.heard(member).filter(|_| !self.is_silent(member))?.pulse)
+    }
+
+    /// Its heartbeats and campaigns would get through, and nobody could hand it a proposal.
+    pub fn is_beyond_call(&self) -> bool {
+        self.one_way >= self.tuning.silence
     }
 
     pub fn hears_leader(&self) -> bool {

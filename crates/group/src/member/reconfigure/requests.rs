@@ -1,6 +1,6 @@
 //! An operator's changes of members, as the leader takes them. `None` means that they may be asked for again.
 
-use super::{change, object_to_removal, settled};
+use super::{change, object_to_removal, settled, why_mail_would_stop};
 use crate::agreed::checkpoint::Checkpoint;
 use crate::agreed::entry::{Command, Condition, MemberId, next_index};
 use crate::agreed::roll::MOST_TOLERATED;
@@ -96,6 +96,9 @@ pub async fn tolerate(process: &Arc<Process>, losses: u8) -> Option<Reply> {
         let why = format!("to tolerate {losses}, one zone would need most of the votes: add members in the others");
         return Some(Reply::Refused(why));
     }
+    if let Some(why) = why_mail_would_stop(process, |roll| roll.ask(losses)) {
+        return Some(Reply::Refused(why));
+    }
     submit(process, Command::Tolerate(losses)).await.then_some(Reply::Done)
 }
 
@@ -107,11 +110,7 @@ pub async fn set_zone(process: &Arc<Process>, member: MemberId, zone: String) ->
     if let Err(why) = zone_name(&zone) {
         return Some(Reply::Refused(why));
     }
-    let (mut roll, runs) = (process.applied().roll.clone(), |&member: &MemberId| !process.is_silent(member));
-    let takes_mail = roll.has_enough_zones(runs);
-    roll.zones.0.insert(member, zone.clone());
-    if takes_mail && !roll.has_enough_zones(runs) {
-        let why = format!("all members that run would be in zone {zone}, and mail would stop: start another first");
+    if let Some(why) = why_mail_would_stop(process, |roll| drop(roll.zones.0.insert(member, zone.clone()))) {
         return Some(Reply::Refused(why));
     }
     submit(process, Command::Zone(member, zone)).await.then_some(())?;

@@ -3,33 +3,60 @@
 use crate::agreed::checkpoint::Checkpoint;
 use crate::agreed::entry::{MemberId, Membership, is_majority};
 use crate::replica::Holdings;
+use crate::status::Member;
 
 pub struct Margin<'a> {
-    pub applied: &'a Checkpoint,
+    applied: &'a Checkpoint,
     /// The latest, committed or not.
-    pub membership: &'a Membership,
-    pub holdings: &'a Holdings,
-    pub is_serving: &'a dyn Fn(MemberId) -> bool,
+    membership: &'a Membership,
+    holdings: &'a Holdings,
+    serving: Vec<&'a Member>,
+    /// Those of them that all hear each other, so that any can lead the rest.
+    linked: Vec<&'a Member>,
 }
 
-impl Margin<'_> {
+/// Leaves out the member with the most broken lines until none is broken.
+fn linked(mut members: Vec<&Member>) -> Vec<&Member> {
+    loop {
+        let broken_lines = |one: &Member| {
+            members.iter().filter(|other| one.unheard.contains(&other.id) || other.unheard.contains(&one.id)).count()
+        };
+        match members.iter().map(|member| (broken_lines(member), member.id)).max() {
+            Some((1.., worst)) => members.retain(|member| member.id != worst),
+            _ => return members,
+        }
+    }
+}
+
+impl<'a> Margin<'a> {
+    pub fn new(
+        applied: &'a Checkpoint,
+        membership: &'a Membership,
+        holdings: &'a Holdings,
+        members: &'a [Member],
+    ) -> Self {
+        let serving: Vec<_> = members.iter().filter(|member| member.is_serving).collect();
+        Self { applied, membership, holdings, linked: linked(serving.clone()), serving }
+    }
+
     pub fn failures_to_spare(&self) -> u16 {
         let roll = &self.applied.roll;
         let voters = self.membership.voters.iter().map(|voters| {
-            voters.iter().filter(|&&voter| (self.is_serving)(voter)).count().saturating_sub(voters.len() / 2 + 1)
+            voters.iter().filter(|&&voter| self.is_linked(voter)).count().saturating_sub(voters.len() / 2 + 1)
         });
         let writers = self.writers().count().saturating_sub(roll.copies().into());
         let zones = roll.zones.sizes(self.writers());
         let in_last_zone: usize = zones.iter().rev().skip(usize::from(roll.spread().least_zones) - 1).sum();
         let copies = if self.knows_holdings() { self.holdings.fewest_copies.into() } else { 0 };
-        voters.min().unwrap_or(0).min(writers).min(in_last_zone.min(copies).saturating_sub(1)) as u16
+        let until_none_is_left = in_last_zone.min(copies).min(self.carriers().count());
+        voters.min().unwrap_or(0).min(writers).min(until_none_is_left.saturating_sub(1)) as u16
     }
 
     /// Whether all that is confirmed, and all that will be, is also outside any one zone.
     pub fn mail_outlives_zone(&self) -> bool {
         let roll = &self.applied.roll;
         let may_have_decided_alone = |lost| {
-            let is_gone = |voter| roll.zones.are_together(voter, lost) || !(self.is_serving)(voter);
+            let is_gone = |voter| roll.zones.are_together(voter, lost) || !self.is_serving(voter);
             self.memberships().flat_map(|it| &it.voters).any(|voters| is_majority(voters, is_gone))
         };
         // One that has been given no zone may stand in any.
@@ -44,13 +71,28 @@ impl Margin<'_> {
     pub fn zone_can_be_lost(&self) -> bool {
         let roll = &self.applied.roll;
         let goes_on_without = |lost| {
-            let is_left = |id| (self.is_serving)(id) && !roll.zones.are_together(id, lost);
+            let is_left = |id| self.is_linked(id) && !roll.zones.are_together(id, lost);
             let zones = roll.zones.sizes(self.writers().filter(|&id| is_left(id)));
             self.memberships().all(|membership| membership.is_quorum(is_left))
+                && self.carriers().any(is_left)
                 && zones.len() >= roll.spread().least_zones.into()
                 && zones.iter().sum::<usize>() >= roll.copies().into()
         };
         self.mail_outlives_zone() && self.members().all(goes_on_without)
+    }
+
+    fn is_serving(&self, id: MemberId) -> bool {
+        self.serving.iter().any(|member| member.id == id)
+    }
+
+    fn is_linked(&self, id: MemberId) -> bool {
+        self.linked.iter().any(|member| member.id == id)
+    }
+
+    /// Those that reach the relays. While none does, no member's failure makes that worse.
+    fn carriers(&self) -> impl Iterator<Item = MemberId> {
+        let is_offline = self.serving.iter().all(|member| member.lacks_relays);
+        self.linked.iter().filter(move |member| is_offline || !member.lacks_relays).map(|member| member.id)
     }
 
     fn knows_holdings(&self) -> bool {
@@ -68,6 +110,6 @@ impl Margin<'_> {
     /// Those that can take new mail.
     fn writers(&self) -> impl Iterator<Item = MemberId> {
         let has_room = |id| !self.applied.roll.is_leaving(id) && !self.holdings.full.contains(&id);
-        self.members().filter(move |&id| (self.is_serving)(id) && has_room(id))
+        self.members().filter(move |&id| self.is_linked(id) && has_room(id))
     }
 }

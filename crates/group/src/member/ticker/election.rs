@@ -27,7 +27,9 @@ impl Election {
         self.note_ballot(process);
         let has_reached_floor = process.log.last() >= process.standing.lock().floor;
         let hears_leader = process.health.lock().hears_leader();
+        let is_beyond_call = process.health.lock().is_beyond_call();
         if !hears_leader
+            && !is_beyond_call
             && self.waited > self.allowance
             && !process.log.is_syncing_vote()
             && has_reached_floor

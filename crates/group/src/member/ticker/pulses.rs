@@ -3,8 +3,7 @@
 use crate::agreed::entry::{MemberId, Membership};
 use crate::member::process::Process;
 use crate::member::process::health::Heard;
-use crate::net::peers::Lane;
-use crate::net::wire::{Reply, Request};
+use crate::net::wire::Reply;
 use crate::status::Phase;
 use crate::task::spawn;
 use crate::tuning::Tuning;
@@ -34,6 +33,7 @@ pub fn send_pulses(process: &Arc<Process>, membership: &Membership) -> Vec<Membe
         }
         let is_watched = leader.is_none_or(|leader| [process.me, member].contains(&leader.member))
             || process.peers.is_awaiting(member)
+            || contact.heard.is_some_and(|heard| heard.pulse.unheard.has(process.me))
             || is_comparing;
         if !contact.is_calling && (is_watched || contact.unanswered.is_some() || tick % u64::from(silence) == 0) {
             contact.is_calling = true;
@@ -46,7 +46,7 @@ pub fn send_pulses(process: &Arc<Process>, membership: &Membership) -> Vec<Membe
 
 pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64) {
     let asked_at = Instant::now();
-    let reply = process.peers.tell(member, Lane::Control, &Request::Pulse).await;
+    let reply = process.peers.pulse(member).await;
     process.health.lock().contacts.entry(member).and_modify(|contact| {
         contact.is_calling = false;
         if let Some(Reply::Pulse(pulse)) = reply {

@@ -116,7 +116,8 @@ pub struct Transfer {
 pub enum Flaw {
     #[n(0)]
     Damaged,
-    /// It was made of what could be read of a damaged one. It serves only [as a last resort](crate::Status::is_last_resort).
+    /// It was made of what could be read of a damaged one, or an upgrade has left it behind another.
+    /// It serves only [as a last resort](crate::Status::is_last_resort).
     #[n(1)]
     Salvaged,
 }

@@ -2,7 +2,8 @@
 //!
 //! An entry may come to another outcome now than it did then, so no two members may both apply it. The furthest replica
 //! leads, and the others copy it. If the logs may have committed more than the replicas hold, as after a power cut, the
-//! voter with the longest first applies the rest, alone. So does a sound voter if the furthest replica is damaged.
+//! voter with the longest first applies the rest, alone. So does a sound voter if the furthest replica is damaged. The
+//! others keep their logs until they have copied it.
 
 use crate::agreed::checkpoint::Checkpoint;
 use crate::codec::decode;
@@ -40,11 +41,13 @@ pub enum Agreement {
 }
 
 /// Runs the member, with a replica that has this checkpoint, until every other has answered. It writes nothing before
-/// then. `translate` puts a proposal into this version's form. `wait` passes a moment, and says whether to go on.
+/// then. `translate` puts a proposal into this version's form. `stand_by` marks the replica as [`Flaw::Salvaged`].
+/// `wait` passes a moment, and says whether to go on.
 pub fn agree_to_upgrade(
     config: Config,
     (checkpoint, flaw): (Option<Vec<u8>>, Option<Flaw>),
     translate: impl FnMut(&[u8]) -> Option<Bytes> + Send,
+    stand_by: impl FnOnce() -> io::Result<()>,
     mut wait: impl FnMut() -> io::Result<bool>,
 ) -> Result<Agreement> {
     let (disk, dir, disk_key) = (Arc::new(ReadOnly(Folder::open(&config.dir)?)), config.dir.clone(), config.disk_key);
@@ -69,9 +72,11 @@ pub fn agree_to_upgrade(
                 drop(group);
                 match plan {
                     Plan::Refuse => return Ok(Agreement::Refused(UNAPPLIED.into())),
-                    Plan::ApplyTail => run_aside(earlier::keep(log_on(Arc::new(Folder::open(&dir)?)), applied, tail))?,
-                    Plan::DropLog => {}
+                    Plan::DropLog => return Ok(Agreement::Reached),
+                    Plan::StandBy => stand_by()?,
+                    Plan::ApplyTail => {}
                 }
+                run_aside(earlier::keep(log_on(Arc::new(Folder::open(&dir)?)), applied, tail))?;
                 return Ok(Agreement::Reached);
             }
             _ => {}

@@ -36,6 +36,6 @@ mod writing;
 
 pub use damaged_start::{copy_afresh, is_unreadable};
 pub use earlier_log::translator;
-pub use outdated::{mark_outdated, refuse_if_outdated};
+pub use outdated::{mark_outdated, refuse_if_outdated, report_mail_if_outdated};
 pub use running::{Member, await_upgrade, found};
 pub use salvaged::{is_salvaged, mark_if_damaged};

@@ -58,10 +58,15 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (seat, signals) = (folder.seat()?, Arc::new(Signals::new(roster.clone())));
     let process =
         Process { folder, identity, roster, settings, proxy, id, signals, has_started: restart::is_restarted().into() };
-    match seat {
-        None => process.run_alone(transport)?,
-        Some(seat) => process.run_as_member(seat, transport).or_else(|error| process.outlast(error))?,
+    let ran = match seat {
+        None => process.run_alone(transport),
+        Some(seat) => process.run_as_member(seat, transport).or_else(|error| process.outlast(error)),
+    };
+    let (data, key) = (process.folder.data_path(), DiskKey::of(&process.identity));
+    if let Err(error) = member::report_mail_if_outdated(&data, &key, &process.roster) {
+        tracing::error!(error = format!("{error:#}"), "cannot list the mail that this folder has not sent");
     }
+    ran?;
     if process.signals.restart.lock().is_some() { restart::start_again(&process.identity) } else { Ok(()) }
 }
 
@@ -175,7 +180,9 @@ impl Process {
                     Flaw::Damaged
                 }
                 Ok(_) if seat.knows_of_others() && member::is_salvaged(&data)? => {
-                    tracing::warn!("this member's database has had damage, so it copies it afresh");
+                    tracing::warn!(
+                        "this member's database has had damage or is behind after an upgrade, so it copies it afresh"
+                    );
                     Flaw::Salvaged
                 }
                 opened => break opened.map_err(explain)?,

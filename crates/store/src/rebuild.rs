@@ -157,12 +157,13 @@ fn set_former_aside(dir: &Path) -> io::Result<()> {
 
 /// Versions 0.3 and 0.4 left an unencrypted store usable beside its finished copy, so it may have taken mail since.
 fn refuse_if_both_may_be_in_use(dir: &Path) -> Result<()> {
-    // Such a copy came with a file of bodies. A member's snapshot has none, and may replace a header that cannot be read.
-    let has_bodies = dir.join(FOLDER).join(bodies::FILE).try_exists()?;
+    // No member ever had such a store, and its snapshot may replace a header that cannot be read.
+    if crate::group_log::folder(dir).try_exists()? {
+        return Ok(());
+    }
     let mut header = [0; 72];
     match File::open(dir.join(database::FILE)).and_then(|mut file| file.read_exact(&mut header)) {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => return Ok(()),
-        Err(_) if !has_bodies => return Ok(()),
         read => read?,
     }
     // A key of checksums shows a later store, whose format number is damaged.

@@ -21,6 +21,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
     let is_able = is_whole && !process.is_stopping() && process.standing.lock().has_caught_up;
     let (is_intact, flaw) = (process.matching.is_intact(), process.replica.flaw());
     let logged = process.upgrade.is_none().then(|| next_index(process.log.last().max(applied.applied)));
+    let reach = next_index(process.log.kept_from_upgrade().max(applied.applied));
     let health = process.health.lock();
     Pulse {
         process: process.id,
@@ -39,6 +40,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
         logged,
         unheard: FewMembers::of(health.contacts.keys().copied().filter(|&member| health.is_silent(member))),
         lacks_relays: health.lacks_relays,
+        reach,
     }
 }
 

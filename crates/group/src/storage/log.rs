@@ -121,6 +121,11 @@ impl Log {
         self.held.lock().base.alone_until
     }
 
+    /// The same, while the log still has those entries.
+    pub fn kept_from_upgrade(&self) -> Option<LogId> {
+        self.alone_until().filter(|&last| Some(last) > self.purged() && self.contains(last) == Some(true))
+    }
+
     pub fn last(&self) -> Option<LogId> {
         self.held.lock().last()
     }

@@ -1,8 +1,10 @@
 //! Has every member hold the outbox to the strictest of their settings, so that all answer a send alike.
 
 use super::transfers::Transfers;
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use splitmesh_group::MemberId;
 use splitmesh_protocol::store::Limits;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,17 +20,26 @@ pub struct OutboxSettings {
     pub spares_give_way: bool,
 }
 
+/// A member's own settings, and the limits that it knows of each member, for one that has started while that one is away.
+pub type Answer = (OutboxSettings, BTreeMap<MemberId, Limits>);
+
 /// A member's settings change only at its start, and so with the view. One that is silent keeps those that it last gave.
 pub async fn run(transfers: Transfers) {
-    let (shared, mut heard) = (&transfers.shared, BTreeMap::new());
+    let (shared, mut heard) = (&transfers.shared, BTreeMap::<_, OutboxSettings>::new());
     let mut statuses = transfers.group.status();
     loop {
         let view = statuses.borrow().view.clone();
-        let answers = join_all(view.members.iter().map(|&member| transfers.settings_of(member))).await;
-        heard.retain(|member, _| view.members.contains(member));
-        heard.extend(view.members.iter().zip(answers).filter_map(|(&member, settings)| Some((member, settings?))));
-        *shared.outbox.limits.lock() =
-            heard.values().map(|it| &it.limits).fold(shared.outbox.own_settings.limits, smaller);
+        let ask = async |member| (member, transfers.settings_of(member).await);
+        let mut answers: FuturesUnordered<_> = view.members.iter().copied().map(ask).collect();
+        while let Some((member, answer)) = answers.next().await {
+            let Some((settings, hearsay)) = answer else { continue };
+            heard.insert(member, settings);
+            let mut known = shared.outbox.members_limits.lock();
+            hearsay.into_iter().for_each(|(member, limits)| _ = known.entry(member).or_insert(limits));
+            known.insert(member, settings.limits);
+            known.retain(|member, _| view.members.contains(member));
+            *shared.outbox.limits.lock() = known.values().fold(shared.outbox.own_settings.limits, smaller);
+        }
         // One that has been silent since this process started may forbid it.
         let do_all_agree = view.members.iter().all(|member| heard.get(member).is_some_and(|it| it.spares_give_way));
         shared.outbox.spares_give_way.store(do_all_agree && shared.outbox.own_settings.spares_give_way, Relaxed);

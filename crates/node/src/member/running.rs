@@ -68,7 +68,8 @@ pub fn await_upgrade(
     let flaw = salvaged::is_damaged(&data, &DiskKey::of(identity), &seat).then_some(Flaw::Damaged);
     let config = Config { wrap: transport.wrap_member_sockets(), ..config(folder, identity, seat)? };
     let wait = || transport.wait(LOOK_EVERY, &mut Vec::new()).map(|_| !transport.waker().is_stopped());
-    match splitmesh_group::agree_to_upgrade(config, (checkpoint, flaw), super::translator(outbox), wait)? {
+    let stand_by = || salvaged::mark(&data);
+    match splitmesh_group::agree_to_upgrade(config, (checkpoint, flaw), super::translator(outbox), stand_by, wait)? {
         Agreement::Reached if flaw.is_some() => Ok(salvaged::mark(&data).map(|()| true)?),
         Agreement::Reached => Ok(true),
         Agreement::CalledOff => Ok(false),

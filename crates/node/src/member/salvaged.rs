@@ -1,5 +1,5 @@
 //! A repair or an upgrade gives what it can read of a damaged database good checksums. Where another member may have a
-//! sound one, a mark keeps that copy from serving.
+//! sound one, a mark keeps that copy from serving. So it does for one that an upgrade leaves behind another member's.
 
 use splitmesh_durable::Access;
 use splitmesh_group::Seat;

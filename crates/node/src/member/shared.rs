@@ -15,7 +15,7 @@ use splitmesh_placement::{Census, Job, Kind, Members, Session};
 use splitmesh_protocol::store::Limits;
 use splitmesh_roster::LoneSpell;
 use splitmesh_store::{Backups, Reader, Result, Store, Survey};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -42,6 +42,7 @@ pub struct OutboxRules {
     pub spares_give_way: Arc<AtomicBool>,
     /// The smallest of any member's.
     pub limits: Arc<Mutex<Limits>>,
+    pub members_limits: Mutex<BTreeMap<MemberId, Limits>>,
 }
 
 /// What the store's thread tells the log and the custodian.
@@ -147,6 +148,7 @@ impl Shared {
                 own_settings,
                 spares_give_way: Arc::default(),
                 limits: Arc::new(own_settings.limits.into()),
+                members_limits: Mutex::default(),
             },
             waiters: Waiters::default(),
             writing: Writing::new(member),

@@ -2,7 +2,7 @@
 
 use super::custodian::Nudge;
 use super::holding::{PIN_LIFE, Stored};
-use super::limits::OutboxSettings;
+use super::limits;
 use super::shared::Shared;
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -135,7 +135,7 @@ impl Transfers {
         postcard::from_bytes(&self.ask(member, &Request::CheckedFor).await?).ok()
     }
 
-    pub async fn settings_of(&self, member: MemberId) -> Option<OutboxSettings> {
+    pub async fn settings_of(&self, member: MemberId) -> Option<limits::Answer> {
         postcard::from_bytes(&self.ask(member, &Request::OutboxSettings).await?).ok()
     }
 
@@ -209,7 +209,8 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         }
         Ok(Request::HasAllHistory) => return yes_if(shared, |reader| Ok(!reader.lacks_history()?)),
         Ok(Request::OutboxSettings) => {
-            return ready(Transfer { head: Bytes::new(), content: head(&shared.outbox.own_settings) }).boxed();
+            let answer: limits::Answer = (shared.outbox.own_settings, shared.outbox.members_limits.lock().clone());
+            return ready(Transfer { head: Bytes::new(), content: head(&answer) }).boxed();
         }
         Ok(Request::CheckedFor) => {
             return ready(Transfer { head: Bytes::new(), content: head(&super::parting::checked_for(shared)) }).boxed();

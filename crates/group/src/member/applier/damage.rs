@@ -37,6 +37,8 @@ impl Process {
     async fn copy_from(&self, source: MemberId) {
         // A replica with no checkpoint knows of no other member, and the leader offers it a snapshot.
         let Some(last) = self.applied().applied else { return };
+        // A copy must not cost it what only its log has.
+        let last = self.log.kept_from_upgrade().map_or(last, |logged| logged.max(last));
         self.damage.lock().is_being_replaced = true;
         self.wanted_snapshot.send_replace(Some((source, last)));
         _ = self.wanted_snapshot.subscribe().wait_for(Option::is_none).await;

@@ -18,6 +18,8 @@ pub struct Upgrade {
 pub enum Plan {
     DropLog,
     ApplyTail,
+    /// It keeps its log, and applies it only if the member that is further ahead is lost before it has been copied.
+    StandBy,
     /// Version 0.3's entries cannot be translated, nor can a send that may have met a limit.
     Refuse,
 }
@@ -54,6 +56,9 @@ pub fn plan(me: MemberId, answers: &[Answer], floor: Option<LogId>) -> Plan {
     match longest {
         _ if needs_log && is_beyond_reach && with_data().all(|answer| answer.awaits_upgrade) => Plan::Refuse,
         Some((_, Reverse(member))) if member == me => Plan::ApplyTail,
+        _ if needs_log && voters().any(|it| it.member == me && it.unapplied.is_some() && it.tail >= it.unapplied) => {
+            Plan::StandBy
+        }
         _ => Plan::DropLog,
     }
 }
@@ -119,10 +124,10 @@ mod tests {
 
     #[test]
     fn one_voter_alone_applies_what_may_have_been_committed() {
-        use Plan::{ApplyTail, DropLog};
-        assert_eq!(plans(answers(&[(9, 10), (5, 12), (7, 12)])), [DropLog, ApplyTail, DropLog]);
+        use Plan::{ApplyTail, DropLog, StandBy};
+        assert_eq!(plans(answers(&[(9, 10), (5, 12), (7, 12)])), [StandBy, ApplyTail, StandBy]);
         assert_eq!(plans(answers(&[(9, 12), (9, 0), (5, 0)])), [DropLog; 3], "no majority has logged it");
-        assert_eq!(plans(answers(&[(12, 0), (0, 0), (5, 12)])), [DropLog; 3], "one has applied it all");
+        assert_eq!(plans(answers(&[(12, 0), (0, 0), (5, 12)])), [DropLog, DropLog, StandBy], "one has applied it all");
         assert_eq!(plans(answers(&[(9, 10), (9, 0), (9, 0), (10, 0)])), [ApplyTail, DropLog, DropLog]);
 
         let mut after_the_others = answers(&[(9, 0), (5, 12), (7, 0)]);

@@ -10,20 +10,21 @@ pub fn is_own(process: &Process, membership: &Membership, own: Pulse) -> bool {
     if own.flaw != Some(Flaw::Salvaged) {
         return false;
     }
-    let (applied, log_begins_at) = (process.applied(), next_index(process.log.purged()));
+    // No other member can be given what it keeps of an earlier version's log.
+    let log_begins_at = next_index(process.log.purged().max(process.log.kept_from_upgrade()));
+    let applied = process.applied();
     let has_none_better = |&member: &MemberId| {
         let pulse = process.health.lock().pulse(member);
-        let Some(Pulse { flaw, logged, applied: theirs, .. }) = pulse else {
+        let Some(Pulse { flaw, logged, reach, .. }) = pulse else {
             return applied.roll.condition(member) >= Some(Condition::Dead)
                 || process.standing.lock().declared_dead.contains(&member);
         };
         logged.is_some_and(|logged| match flaw {
             Some(Flaw::Damaged) => true,
-            Some(Flaw::Salvaged) => (theirs, Reverse(member)) < (own.applied, Reverse(process.me)),
+            Some(Flaw::Salvaged) => (reach, Reverse(member)) < (own.reach, Reverse(process.me)),
             None => logged < log_begins_at,
         })
     };
-    let alone_has_log = process.log.alone_until() > applied.applied;
     let mut others = membership.addresses.keys().filter(|&&member| member != process.me);
-    applied.applied.is_some() && (alone_has_log || others.all(has_none_better))
+    applied.applied.is_some() && others.all(has_none_better)
 }

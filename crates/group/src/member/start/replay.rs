@@ -2,13 +2,15 @@
 
 use crate::member::process::Process;
 use crate::member::retention::durable;
+use crate::replica::Flaw;
 use tokio::time::sleep;
 
 /// Call before Raft starts. Another member would apply them from another place, and might come to other outcomes.
 pub async fn run(process: &Process) {
-    let Some(last) = process.log.alone_until().filter(|last| Some(*last) > process.log.purged()) else { return };
-    if process.upgrade.is_some() || process.log.contains(last) != Some(true) {
-        return;
+    let Some(last) = process.log.kept_from_upgrade().filter(|_| process.upgrade.is_none()) else { return };
+    if process.replica.flaw() == Some(Flaw::Salvaged) {
+        // It starts again once it has copied another, or has found that it is the last resort.
+        return std::future::pending().await;
     }
     tracing::info!("applying the end of the earlier version's log, which the other members will then copy");
     process.committed.send_replace(Some(last));

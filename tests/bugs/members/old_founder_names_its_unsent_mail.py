@@ -1,0 +1,55 @@
+"""An accepted message is delivered or reported failed.
+
+A plain office grows to three. Its first machine's folder is put back to when it was plain, and accepts a note while it
+has no link. When the relays then stop it, its log must report that note, and again at the next try to start it.
+
+--control: the folder stays, so the office knows the note.
+"""
+
+import shutil
+from pathlib import Path
+
+from rig.deployment import Deployment, post
+from rig.verdict import CONTROL, run, until
+
+
+def send(member):
+    status, answer = post(member, "Away", b"pay once", "key")
+    return status == 202 and answer["id"]
+
+
+def reports(log, id):
+    return any(id in line and "message_failed" in line for line in log.splitlines())
+
+
+def test():
+    net = Deployment()
+    net.found()
+    for folder in ("HQ", "Away"):
+        net.enrol(folder)
+    net.run("HQ")
+    net.stop("HQ")
+    shutil.copytree("HQ", "old")
+    net.start("HQ")
+    net.ready("HQ")
+    members = net.grow("HQ")
+    until(lambda: all(net.status(it).get("roster_published") for it in members), 60, "its growth is not published")
+    for folder in (*members, *net.all_relays()):
+        net.stop(folder)
+    if not CONTROL:
+        shutil.rmtree("HQ")
+        Path("old").rename("HQ")
+    for member in members:
+        net.start(member)
+    id = until(lambda: send("HQ"), 120, "it accepts nothing with no link")
+    if CONTROL:
+        return None if until(lambda: send("HQ2"), 60, "no repeat") == id else "the members do not know the note"
+    for relay in net.all_relays():
+        net.start(relay)
+    until(lambda: net.processes["HQ"].poll() is not None, 90, "the relays do not stop it")
+    again = net.cli("office", "--dir", "HQ", must=False)
+    if not (reports(Path("HQ.log").read_text(), id) and reports(again.err, id)):
+        return "it has stopped for good, and says nothing of a note that it has accepted"
+
+
+run(test)

@@ -1,6 +1,6 @@
 # A member that keeps crashing starves the large messages of a third of the offices
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** When "A member crashed, or is cut off", the office "Goes on" (docs/members.md). Accepted mail is delivered or reported failed.
 
@@ -10,6 +10,8 @@
 
 **Cause.** `crates/node/src/member/readiness.rs`, `run`, asks for shards as soon as the member has links, with no probation. `ShardMap::spread_over` (`crates/protocol/src/shard_map.rs`) gives it the same shards each time. Each move drops what was half received.
 
-**Fix to try.** A member that has lately left the view waits before it takes shards, twice as long each time, as a slow disk does. Or move no shard that has a transfer under way.
+**Fix.** The log keeps each member's probation. From its second short stay in a row it waits 2 s for shards, and then twice as long, up to twice its last stay. A planned stop clears that. [The decisions](../half-broken-members.md) say more.
 
-**Test.** `crashing_member_starves_a_thin_office.py`
+**Test.** `crashing_member_starves_a_thin_office.py`. `it_grows_until_it_outlasts_the_stays_and_ends_with_a_long_one`.
+
+**Cost.** The first five crashes or so still start the message over. The others carry the member's share meanwhile.

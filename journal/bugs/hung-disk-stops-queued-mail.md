@@ -1,6 +1,6 @@
 # One member's hung disk stops queued mail that has two other copies
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** Five members tolerate the loss of two, and with a slow or failing disk the office "Goes on" (docs/members.md). "After 5 s the others go on without it" (docs/replication.md, Damage).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `crates/store/src/placed/reading.rs`, `Copies::gather`, waits for one holder with no limit. `Peers::call` in `crates/group/src/net/peers.rs` gives transfers `FOR_EVER`, and ends them only if the member is silent. This one still answers pulses.
 
-**Fix to try.** Fail the open reads of a member that leaves the view or is slow. Or ask the next holder after a short time, as puts do.
+**Fix.** A read is given up once its holder has sent no bytes for 8 s, or for 2 s if that has left the view. The next holder is then asked, and this one last for 30 s. Downloads and backups read in the same way.
 
-**Test.** `hung_disk_stops_queued_mail.py`
+**Test.** `hung_disk_stops_queued_mail.py`.
+
+**Cost.** Each read from another member passes through one more task.

@@ -1,6 +1,6 @@
 # A firewall that blocks the leader's member port stops an office of three
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** Three members tolerate the loss of one, and when "A member crashed, or is cut off" the office "Goes on" (docs/members.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `crates/group/src/member/ticker/election.rs`, `campaign_if_due`, campaigns only if `!hears_leader()`, and the leader's heartbeats still come. `ticker::check_health` counts the same followers as leaderless, so they leave the view. `Leader::tick` in `leading.rs` hands over only if the leader itself is unfit, and it is not.
 
-**Fix to try.** A follower ignores the heartbeats of a leader that it cannot call. Or the leader hands over when most voters' pulses say that they have no leader.
+**Fix.** Pulses say whom their member does not hear. A member that most voters cannot call, for a second, has no quorum: it sends no heartbeats and does not campaign. Ignoring its heartbeats would not have been enough, since its own calls could win it the next election. [The decisions](../half-broken-members.md) say more.
 
-**Test.** `leader_behind_firewall_stops_office.py`
+**Test.** `leader_behind_firewall_stops_office.py`. The sweep `no_half_broken_line_stops_the_group_or_counts_as_spare`.
+
+**Cost.** Such a failover takes about 3 s.

@@ -1,6 +1,6 @@
 # With 10 Mbit/s between members, a lost disk's copies of large mail are never made again
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "A blob with too few copies ... is copied by one of its holders" (docs/copies.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** As in 5. A `Kind::Repair` job fails 5 s after its holders are called late, the copies that then land are erased as orphans, and the next pass begins again.
 
-**Fix to try.** As in 5.
+**Fix.** The writer hears when bytes of a put last moved. A job fails only after 5 s with no progress towards a holder that it could use. [The decisions](../half-broken-members.md) say more.
 
-**Test.** `lost_copies_never_return_on_a_thin_line.py`
+**Test.** `lost_copies_never_return_on_a_thin_line.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # On a thin line, a member that is 2 MiB of log behind never catches up, and one batch can stop the whole office
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** A member that is catching up "serves by itself once it has" (`member list`). A batch may have 10,000 parts (docs/api.md). `/healthz` gives 503 from a member that does not serve.
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Link::call` in `crates/group/src/net/link.rs` gives a call on the log's lane 6 s, and one more for each 4 MiB. An append has up to 2 MiB, or one larger entry. So the connection is dropped while its bytes move, and the same append is sent again for ever. Heartbeats have another connection, so nobody notices.
 
-**Fix to try.** Move a call's deadline while signs of life come, or halve the append after a timeout.
+**Fix.** A call's time runs from when bytes last moved on its connection. A proposal that has reached the leader has no time limit, since it waits for other lines, and its repeat would be logged again. [The decisions](../half-broken-members.md) say more.
 
-**Tests.** `member_on_a_thin_line_never_catches_up.py`, `one_batch_stops_members_on_a_thin_line.py`
+**Tests.** `member_on_a_thin_line_never_catches_up.py`, `one_batch_stops_members_on_a_thin_line.py`. The sweep `no_half_broken_line_stops_the_group_or_counts_as_spare`.
+
+**Cost.** A member that waits over 5 s for one long entry still leaves the view until it has it.

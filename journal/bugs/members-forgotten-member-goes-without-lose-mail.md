@@ -1,6 +1,6 @@
 # A forgotten member's mail is given up without `--lose-mail`
 
-**Found by** an independent tester (a model). It is open.
+**Found by** an independent tester (a model).
 
 **Promise.** `docs/members.md`: `replace` and `remove` refuse a dead member that may have the only copy of some mail, unless `--lose-mail` is given.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `is_forgotten` in `reconfigure/requests.rs` answers before any check, and the starting members take a plain removal as word that the member is dead. It came with the wait for forgotten members. Before that, the old disks served without asking.
 
-**A fix to try.** Require `--lose-mail` where `Survey::awaits_forgotten` holds, and print it in the advice.
+**Fix.** `member remove` refuses such a member without `--lose-mail`, the advice prints that option, and the command no longer says that the member erases itself.
 
-**Test.** `members/forgotten_member_goes_without_lose_mail.py`.
+**Test.** `members/forgotten_member_goes_without_lose_mail.py`. `forgotten_member_can_be_given_up.py` runs the advice as printed.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Members with 10 Mbit/s between them can never accept a message of 8 MiB
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** A message has "0 to 2 GiB", and for 503 `busy`, "Try again after a second" (docs/api.md). No guide gives a least rate for the line between members or zones.
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Line::late_at` in `crates/placement/src/writer/line.rs` calls a holder late below 130 Mbit/s. Once all are late, the job counts as starved, and `retry_the_starved` in `crates/placement/src/writer.rs` fails it after 5 s, though its puts are moving. Each try also sends the body to both others.
 
-**Fix to try.** Do not fail a job while one of its puts gains bytes.
+**Fix.** The writer hears when bytes of a put last moved. A job fails only after 5 s with no progress towards a holder that it could use. [The decisions](../half-broken-members.md) say more.
 
-**Test.** `members_on_a_thin_line_refuse_large_mail.py`
+**Test.** `members_on_a_thin_line_refuse_large_mail.py`. `a_request_fails_only_once_its_bytes_have_stopped_moving`.
+
+**Cost.** A send waits for as long as the line needs. Its body still goes to a second holder when the first is late.

@@ -1,6 +1,6 @@
 # A restart during the last removal erases the sound database
 
-**Found by** an independent tester (a model). It is open.
+**Found by** an independent tester (a model).
 
 **Promise.** `docs/members.md`: a member with a damaged database "recovers by itself". One that is removed erases its copy once another "has found its own sound".
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Seat::after` clears `has_company` when the last companion begins to leave. That also decides whether a start repairs or copies, and whether `repair` leaves the mark `salvaged`. And the check passes a lost block of history unless another member says at that moment that it has it.
 
-**A fix to try.** Decide those two by whether `member.toml` lists any other member, leaving or not. Pass a lost block only once the leaver has answered that it lacks it too.
+**Fix.** As the tester guessed. `Seat::knows_of_others` decides whether a start copies and whether `repair` marks. The question about a block of history now has three answers, and the check passes a lost block only once every leaver has said that it lacks it too. `has_company` still decides whether a start waits, since the leaver may be gone by then.
 
-**Test.** `members/restart_in_a_removal_repairs_and_erases.py`, also with `--history`.
+**Test.** `members/restart_in_a_removal_repairs_and_erases.py`, also with `--history`. CI runs only the first form.
+
+**Cost.** A last member whose database is damaged, and that was killed just as the other left, needs `repair` where it would have repaired itself.

@@ -1,6 +1,6 @@
 # Members that reach no relay count as spare
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** As in 5. `zone_can_be_lost` says "that the office would go on too" (docs/members.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Margin` (`crates/group/src/member/report/margin.rs`) knows of votes, room and copies. The members' readiness to carry conversations is in the shard map, and is not counted.
 
-**Fix to try.** Pass the ready members in `Holdings`. While any is ready, spare at most one less than their number. Have `member list` name a member that has no links.
+**Fix.** Pulses say whether their member has had no safe plan for 5 s. The margin is less than the number of the others, and `member list` names each, as `member_without_relays`. The shard map would not do, since slow and full members own no shards either. Those now take shards if no owner has links.
 
-**Test.** `members_without_relays_count_as_spare.py`
+**Test.** `members_without_relays_count_as_spare.py`.
+
+**Cost.** For 5 s after a start, a member counts though it has no links yet. If no member has any, the figure leaves links out.

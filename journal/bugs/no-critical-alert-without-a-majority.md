@@ -1,6 +1,6 @@
 # No critical alert fires when members have lost their majority
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** The critical alert CannotSend fires when "no mail could leave for 5 minutes". (docs/operations.md)
 
@@ -10,6 +10,8 @@
 
 **Cause.** `metrics` in crates/api/src/monitoring/status.rs takes `can_send` from `gather`, without `group.why_not()`, which only `/v1/status` adds.
 
-**Fix to try.** Export the `can_send` of `/v1/status`, and base the rule on that.
+**Fix.** `CannotSend` also fires on `splitmesh_serving == 0`, so no new metric was needed. With a scoped token, `Down` fires, since such a member [refuses it](cut-off-member-serves-a-revoked-token.md).
 
-**Test.** `no_critical_alert_without_a_majority.py`
+**Test.** `no_critical_alert_without_a_majority.py`. `rules.test.yml` has the rule itself.
+
+**Cost.** One member that is cut off for five minutes raises a critical alert, as a dead one does.

@@ -1,6 +1,6 @@
 # `replace` cannot be repeated when two members are replaced
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** That a member is dead "stands even if the command times out", and "Both can be repeated" (docs/members.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Checkpoint::last_removed` (`crates/group/src/agreed/checkpoint.rs`) keeps one member, and `Command::Zone` forgets the zones of all removed ones. `Survey::address_of` then knows neither.
 
-**Fix to try.** Keep the address and zone of each of the last 16 removed members.
+**Fix.** The checkpoint keeps the address and zone of the last 16 members that were removed.
 
-**Test.** `replace_of_two_cannot_be_repeated.py`
+**Test.** `replace_of_two_cannot_be_repeated.py`.
+
+**Cost.** A `replace` that was cut off under 0.6 cannot be repeated after the upgrade. `member add` finishes it.

@@ -1,6 +1,6 @@
 # `member list` and `doctor` say that a member or a zone can be lost while the followers cannot reach each other
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `failures_to_spare` is "How many more members can fail before the office stops or loses mail", and `zone_can_be_lost` says "that the office would go on too" (docs/members.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `crates/group/src/member/report/margin.rs` counts the members that this one hears, and not whether they hear each other. `Survey::of` in `src/manage/member/survey.rs` takes only the leader's figures, though it has the others' answers.
 
-**Fix to try.** Have each pulse say whom its member hears. At least take the lowest figure of all serving members in the survey, and name the pair that is cut.
+**Fix.** The margin counts only a set of members that all hear each other, by their pulses. `member list` and `doctor` name each broken line, as `members_cut_apart`. [The decisions](../half-broken-members.md) say more.
 
-**Test.** `split_followers_count_as_spare.py`
+**Test.** `split_followers_count_as_spare.py`. The sweep `no_half_broken_line_stops_the_group_or_counts_as_spare`.
+
+**Cost.** The figure can be lower than the truth while a line is cut.

@@ -16,6 +16,8 @@ pub struct Tuning {
     /// The same for a member that has answered every pulse within its tick, for the last `punctuality` ticks.
     pub sudden_silence: u32,
     pub punctuality: u32,
+    /// Ticks between two tries of whether a line carries full packets.
+    pub full_packets_every: u64,
     /// How long after a heartbeat a voter refuses to depose its leader. Shorter than `silence`.
     pub lease: Duration,
     /// The most ticks between campaigns. The gap doubles up to this, for slow disks.
@@ -72,6 +74,7 @@ impl Default for Tuning {
             silence: 5,
             sudden_silence: 3,
             punctuality: 50,
+            full_packets_every: 40,
             lease: Duration::from_millis(600),
             longest_campaign: 32,
             grace: 25,

@@ -8,8 +8,10 @@ has no link. When the relays then stop it, its log must report that note, and ag
 
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 from rig.deployment import Deployment, post
+from rig.disks import roll_back, snapshot
 from rig.verdict import CONTROL, run, until
 
 
@@ -29,7 +31,8 @@ def test():
         net.enrol(folder)
     net.run("HQ")
     net.stop("HQ")
-    shutil.copytree("HQ", "old")
+    hq = SimpleNamespace(dir=Path("HQ"), data=Path("HQ/data"))
+    copy, roster = snapshot(hq), Path("HQ/roster").read_bytes()
     net.start("HQ")
     net.ready("HQ")
     members = net.grow("HQ")
@@ -37,8 +40,10 @@ def test():
     for folder in (*members, *net.all_relays()):
         net.stop(folder)
     if not CONTROL:
-        shutil.rmtree("HQ")
-        Path("old").rename("HQ")
+        roll_back(hq, copy)
+        shutil.rmtree("HQ/data/group")
+        Path("HQ/member.toml").unlink()
+        Path("HQ/roster").write_bytes(roster)
     for member in members:
         net.start(member)
     id = until(lambda: send("HQ"), 120, "it accepts nothing with no link")

@@ -18,7 +18,9 @@ def test():
     old = release("0.5")
     net = Group(program=old)
     hub, field = net.offices
-    net.healthy()
+    for node in net.relays + net.machines():
+        node.program = old
+    until(lambda: all(member.serves() for member in net.members), 90, "0.5 does not serve")
     hub.ready()
     field.stop()
     for member in net.members:

@@ -157,6 +157,13 @@ impl Peers {
         Some(reply)
     }
 
+    /// Finds such a line while it is idle. This is no pulse, so on a line that is only busy it may take its time.
+    pub async fn try_full_packets(self: Arc<Self>, member: MemberId) {
+        if self.call(member, Lane::Log, &Request::Pulse, Bytes::from_static(&PADDING)).await.is_none() {
+            self.known.lock().doubted.insert(member);
+        }
+    }
+
     /// When bytes of a long request or answer last moved on one of these lanes.
     pub fn moved_at(&self, member: MemberId, lanes: Range<u8>) -> Option<Instant> {
         let links = &self.known.lock().links;

@@ -2,7 +2,7 @@
 
 use super::net::{Cuts, Site};
 use super::pause;
-use super::returns::{SAMPLE, WHOLE, grow, serves, shuffled, sweep};
+use super::returns::{WHOLE, grow, serves, shuffled, sweep};
 use super::world::World;
 use crate::task::spawn;
 use futures_util::FutureExt;
@@ -108,7 +108,7 @@ fn lines(extent: (usize, usize)) {
 
 #[test]
 fn no_half_broken_line_stops_the_group_or_counts_as_spare() {
-    lines(SAMPLE);
+    lines((59, 1));
 }
 
 #[test]

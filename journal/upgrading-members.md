@@ -38,7 +38,7 @@ The step makes the tables follow the live schema, so nobody writes an `ALTER TAB
 ## Costs, and what is left
 
 - A member that was stopped before the others copies the whole database, history included. With two behind, the office waits for one copy. That was not measured on a large store.
-- After a power cut no majority matches the outcomes of the replayed entries. That they had only one copy is [fixed](bugs/upgrade-replay-has-one-copy.md).
+- After a power cut no majority matches the outcomes of the replayed entries. That they had only one copy is [fixed](bugs/upgrade-keeps-the-logs-end-on-one-disk.md).
 
 ## Sends that may have been refused
 

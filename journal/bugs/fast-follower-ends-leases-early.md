@@ -1,6 +1,6 @@
 # A change of leader moves the members' time on by up to 10 s, which ends leases and deadlines early
 
-**Open.** Found by an independent tester (a model). 0.6.0 passes the script, since its members all followed the fastest clock.
+**Fixed.** Found by an independent tester (a model). 0.6.0 passes the script, since its members all followed the fastest clock.
 
 **Promise.** A claim leases mail for `lease_s`, "and no other claim gets that sender's channel meanwhile". "A deadline never passes early, whatever the office's clock says" (docs/api.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `Process::set_clock` (crates/group/src/member/process.rs) sets a follower's clock back only once it is `OLDEST_STAMP`, 10 s, ahead of the leader's stamp. A smaller gain stays for good, and enters the log in one step when that follower leads. `b4bd3be5` brought that margin.
 
-**Fix to try.** Keep the margin for stamps, whose age is unknown. A pulse's age is known: set the clock back to the leader's `pulse.now` plus that round trip.
+**Fix.** As the tester guessed: each pulse from the leader keeps the follower's clock between the time that it gives, and that time plus its round trip.
 
-**Test.** `fast_follower_ends_leases_early.py`
+**Test.** `fast_follower_ends_leases_early.py`.
+
+**Cost.** A failover can still move the time on by one round trip.

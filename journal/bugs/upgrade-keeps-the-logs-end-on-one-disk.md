@@ -1,6 +1,6 @@
 # An upgrade after a power cut leaves the last accepted mail on one member's disk
 
-**Open.** Found by an independent tester (a model). By its code, the upgrade to 0.6.0 had the same gap.
+**Fixed.** Found by an independent tester (a model). By its code, the upgrade to 0.6.0 had the same gap.
 
 **Promise.** "With three or more, any one can be lost with its disk, and no mail is lost or repeated." "`replace` and `remove` refuse a dead member that may have such a copy" (docs/members.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `plan` (crates/group/src/member/process/upgrade_plan.rs) gives one voter `ApplyTail`, and the others `DropLog`. Those upgrade at once and erase their old logs, before the one has applied anything. They keep no note that the log went further, so once that one is declared dead, their floor is their own.
 
-**Fix to try.** Have the others stay in `agree_to_upgrade`, with their folders unchanged, until a member answers that has applied that far, and plan again if it is declared dead. Keep the old log until the snapshot has come. At the least, store where the log ended, and ask for `--lose-mail` below that.
+**Fix.** Every voter whose log has such entries keeps them, translated, and marks its database as salvaged. That mark already meant "copy another, or serve if nobody has better". A salvaged member now ranks by how far it could apply, and takes no snapshot that ends before that. The special case by which one with a log served at once is gone. Letting all apply their logs was rejected before, since their outcomes can differ.
 
-**Test.** `upgrade_keeps_the_logs_end_on_one_disk.py`
+**Test.** `upgrade_keeps_the_logs_end_on_one_disk.py`. `replay_outlives_its_member.py` loses that disk during the replay.
+
+**Cost.** Such a member reads as waiting until it has its copy. Still no majority matches the outcomes of the replayed entries.

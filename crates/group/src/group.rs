@@ -196,7 +196,7 @@ impl Group {
         self.0.process.peers.moved_at(member, lanes).map(|at| at.elapsed())
     }
 
-    /// This member's estimate of the group's running time. It never goes back.
+    /// This member's estimate of the group's running time, which follows the leader's.
     pub fn now(&self) -> Duration {
         self.0.process.now()
     }

@@ -1,4 +1,3 @@
-# Expected to fail: a second claim got the mail
 """No other claim gets leased mail for `lease_s`, and no deadline passes early, whatever clocks do (docs/api.md). The
 followers' clocks gain 9 s on the leader's, as a drift of 20 ppm does in five days. From then on all run alike. A lease
 and a deadline begin, and the leader dies.

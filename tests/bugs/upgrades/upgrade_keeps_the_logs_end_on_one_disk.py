@@ -1,4 +1,3 @@
-# Expected to fail: accepted mail is gone
 """Any one of three members can be lost with its disk, and no mail is lost (docs/members.md). Members of 0.6 lose power,
 and start with this version. The first lacks the disk for its upgrade and exits, so it is replaced, with no
 `--lose-mail`. The logs of the other two had all the mail.

@@ -347,6 +347,13 @@ impl Process {
         self.advance_clock(now);
     }
 
+    /// The leader's clock read `then`, at most `age` ago. Whatever this one had gained would enter the log if it led.
+    pub fn follow_clock(&self, then: Duration, age: Duration) {
+        let latest = (then + age).max(self.applied().now);
+        self.clock_offset.fetch_min(latest.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
+        self.advance_clock(then);
+    }
+
     pub fn advance_clock(&self, now: Duration) {
         self.clock_offset.fetch_max(now.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
     }

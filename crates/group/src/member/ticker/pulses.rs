@@ -63,7 +63,7 @@ pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: 
         Some(Reply::Pulse(pulse)) => {
             process.peers.note_round_trip(member, asked_at.elapsed());
             if process.log.leader().is_some_and(|leader| leader.member == member) {
-                process.advance_clock(pulse.now);
+                process.follow_clock(pulse.now, asked_at.elapsed());
             }
             process.standing.lock().declared_dead.remove(&member);
         }

@@ -10,7 +10,7 @@
 
 **Cause.** `Process::set_clock` (crates/group/src/member/process.rs) sets a follower's clock back only once it is `OLDEST_STAMP`, 10 s, ahead of the leader's stamp. A smaller gain stays for good, and enters the log in one step when that follower leads. `b4bd3be5` brought that margin.
 
-**Fix.** As the tester guessed: each pulse from the leader keeps the follower's clock between the time that it gives, and that time plus its round trip.
+**Fix.** As the tester guessed: each pulse from the leader keeps the follower's clock between the time that it gives, and that time plus its round trip. That mended the lease, and the deadline still came early. The follower had also carried the relays' time forward by its own clock, and a reading counts for an hour. So a member that has gained half a second now forgets that time and asks again, as after a sleep.
 
 **Test.** `fast_follower_ends_leases_early.py`.
 

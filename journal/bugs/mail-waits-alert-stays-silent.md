@@ -1,6 +1,6 @@
 # The alert MailWaits cannot fire at an office that is restarted each day
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** It fires when "a recipient has taken nothing for a day". (docs/operations.md) The table of metrics does say "in this run".
 
@@ -10,6 +10,8 @@
 
 **Cause.** A new `Sender` in crates/protocol/src/conversation/send/sender.rs has `waiting_since: now`.
 
-**Fix to try.** Begin from the stored time of acceptance of the oldest undelivered message.
+**Fix.** A conversation that is taken from the store, at a start or with a shard, counts its wait from the acceptance of its oldest undelivered message, until any mail moves.
 
-**Test.** `mail_waits_alert_stays_silent.py`
+**Test.** `mail_waits_alert_stays_silent.py`.
+
+**Cost.** The store does not keep when mail last moved. So after a restart, the figure for an old backlog is too high until the recipient takes the next message.

@@ -201,6 +201,11 @@ impl Group {
         self.0.process.now()
     }
 
+    /// How much this machine's clock has gained on the leaders', since the member started.
+    pub fn clock_gain(&self) -> Duration {
+        *self.0.process.clock_gain.lock()
+    }
+
     pub fn status(&self) -> watch::Receiver<Status> {
         self.0.process.status.subscribe()
     }

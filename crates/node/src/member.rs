@@ -10,6 +10,7 @@ mod backpressure;
 mod checking;
 mod custodian;
 mod damaged_start;
+mod drift;
 mod earlier_log;
 mod entries;
 mod gate;

@@ -103,6 +103,8 @@ pub struct Process {
     started: Instant,
     /// The group's running time at `started`, in microseconds.
     clock_offset: AtomicI64,
+    /// How much this machine's clock has gained on the leaders', in all.
+    pub clock_gain: Mutex<Duration>,
 }
 
 /// How far this process can be trusted since its start.
@@ -243,6 +245,7 @@ impl Process {
             submissions,
             barriers,
             clock_offset,
+            clock_gain: Mutex::default(),
         };
         Ok((Arc::new(process), Inboxes { submissions: submitted, barriers: barriers_asked, breaks }))
     }
@@ -350,7 +353,9 @@ impl Process {
     /// The leader's clock read `then`, at most `age` ago. Whatever this one had gained would enter the log if it led.
     pub fn follow_clock(&self, then: Duration, age: Duration) {
         let latest = (then + age).max(self.applied().now);
-        self.clock_offset.fetch_min(latest.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
+        let offset = latest.as_micros() as i64 - self.uptime_micros();
+        let gain = self.clock_offset.fetch_min(offset, Ordering::Relaxed) - offset;
+        *self.clock_gain.lock() += Duration::from_micros(gain.max(0) as u64);
         self.advance_clock(then);
     }
 

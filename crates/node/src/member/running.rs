@@ -239,6 +239,7 @@ impl Member {
             parcels,
         }));
         self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
+        self.runtime.spawn(super::drift::run(self.group.clone(), driver.clone()));
         self.runtime.spawn(backpressure::run(shared.clone()));
         let propose = move || {
             if let Err(error) = proposer.run(&requests, &sealer, &loader, &signals) {

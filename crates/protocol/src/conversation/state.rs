@@ -378,8 +378,8 @@ impl Conversation {
         self.sender.has_their_budget_for(priority)
     }
 
-    pub fn waiting_since(&self) -> Option<Time> {
-        self.sender.waiting_since()
+    pub fn wait(&self, now: Time, date: Time) -> Option<Time> {
+        self.sender.wait(now, date)
     }
 
     pub fn activity(&self, now: Time, (id, priority): (MessageId, Priority), tuning: &OfficeTuning) -> Activity {

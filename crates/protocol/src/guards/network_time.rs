@@ -82,9 +82,13 @@ impl NetworkTime {
     /// Call before anything else at a new `now`. Nothing that it has heard is carried across a sleep.
     pub fn notice_sleep(&mut self, now: Time) {
         if let Some((last, _)) = self.turn.filter(|_| self.has_slept_by(now)) {
-            let (slept, rechecked_at) = (self.slept + (now - last), self.rechecked_at);
-            *self = Self { slept, rechecked_at, woke_at: now, ..Self::default() };
+            self.slept += now - last;
+            self.forget(now);
         }
+    }
+
+    pub fn forget(&mut self, now: Time) {
+        *self = Self { slept: self.slept, rechecked_at: self.rechecked_at, woke_at: now, ..Self::default() };
     }
 
     pub fn on_turn(&mut self, now: Time, next: Time) {

@@ -280,6 +280,11 @@ impl LinkManager {
         self.guards.clock.slept
     }
 
+    pub fn forget_time(&mut self, now: Time) {
+        self.guards.clock.notice_sleep(now);
+        self.guards.clock.forget(now);
+    }
+
     pub fn time_may_be_behind(&self) -> bool {
         self.guards.clock.may_be_behind()
     }

@@ -236,7 +236,8 @@ impl Office {
         counters.sent_bytes.upkeep = links.counters().upkeep_bytes;
         counters.sent_frames = links.counters().sent_frames;
         counters.dropped_frames += links.counters().malformed + links.counters().overflowed;
-        let oldest = self.conversations.all().filter_map(|it| it.waiting_since()).min();
+        let date = self.likely_time(now, Time::ZERO);
+        let longest_wait = self.conversations.all().filter_map(|it| it.wait(now, date)).max();
         OfficeStatus {
             can_send: why_not.is_none(),
             why_not,
@@ -253,7 +254,7 @@ impl Office {
             operators: links.operator_status(),
             jammers: self.names_of_jammers(now),
             undelivered: self.conversations.all().map(|it| it.undelivered() as usize).sum(),
-            oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
+            oldest_waiting_s: longest_wait.unwrap_or_default().as_secs_f64(),
             memory_bytes: self.outbound.memory().used()
                 + self.inbound.memory().used()
                 + self.stock_memory.used()

@@ -40,6 +40,12 @@ impl Office {
         self.links.is_settled() && self.can_plan()
     }
 
+    /// Its clock has gained on the other members'. Its network time then has too, and would end their mail's deadlines early.
+    pub fn on_clock_gain(&mut self, now: Time) {
+        self.links.forget_time(now);
+        self.links.recheck_time(now);
+    }
+
     /// A member's store runs on its log's clock, which read `store_time` at `now`.
     pub fn on_store_time(&mut self, now: Time, store_time: Time) {
         self.deadlines.set_store_time(now, store_time, &self.tuning.office);

@@ -45,6 +45,8 @@ pub struct StoredQueue {
     pub seqs: SeqBounds,
     /// Of all that it has had.
     pub longest_body: u32,
+    /// When the oldest that was undelivered was accepted, in milliseconds since 1970.
+    pub pending_since_ms: Option<std::num::NonZeroU64>,
     /// The order of one of its messages, which places it among the other queues of its stream.
     pub order: u64,
     /// `None` unless some of it has been sealed for a mailbox.
@@ -114,6 +116,9 @@ impl StoredQueue {
         self.unsettled.insert(position.clone());
         if message.is_inner_piece() {
             self.inner_pieces.get_or_insert_default().insert(position.clone());
+        }
+        if matches!(message.progress, Progress::Pending | Progress::Overdue(_)) {
+            self.pending_since_ms = self.pending_since_ms.into_iter().chain(message.sent_at_ms.try_into()).min();
         }
         if message.carriage.was_sealed() {
             let copies = self.sealed.get_or_insert_default();

@@ -112,7 +112,7 @@ mod tests {
         assert_eq!(with_damaged(&[(7, 9), (5, 0), (9, 0)], &[2]), [ApplyTail, DropLog, DropLog]);
         assert_eq!(with_damaged(&[(7, 10), (5, 0), (9, 12)], &[2]), [ApplyTail, DropLog, DropLog]);
         assert_eq!(with_damaged(&[(9, 0), (5, 0), (7, 12)], &[2]), [DropLog; 3]);
-        assert_eq!(with_damaged(&[(5, 0), (7, 12), (9, 10)], &[1, 2]), [DropLog, ApplyTail, DropLog]);
+        assert_eq!(with_damaged(&[(5, 0), (7, 12), (9, 10)], &[1, 2]), [DropLog, ApplyTail, Plan::StandBy]);
     }
 
     #[test]

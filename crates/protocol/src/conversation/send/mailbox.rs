@@ -65,7 +65,7 @@ impl Sender {
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) {
         let last_round = self.outbox.round_number();
         if self.outbox.on_receipt(cx, receipt) {
-            self.waiting_since = cx.now;
+            self.begin_wait(cx.now);
             self.depositor.iter_mut().for_each(|depositor| depositor.on_news());
         }
         if last_round != self.outbox.round_number() {

@@ -53,5 +53,7 @@ pub(crate) struct Sender {
     wanted: Option<(Priority, usize)>,
     please_link: Vec<Slot>,
     waiting_since: Time,
+    /// When the oldest mail that it took over from the store was accepted, until any has moved. It counts from 1970.
+    restored_wait: Option<Time>,
     rng: fastrand::Rng,
 }

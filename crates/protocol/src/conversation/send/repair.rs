@@ -17,7 +17,7 @@ impl Sender {
         self.note_fetching(cx, ack.is_fetching.is_some());
         if is_news {
             self.note_progress(cx.now);
-            self.waiting_since = cx.now;
+            self.begin_wait(cx.now);
         }
         // A message that is asked for again while it is being keyed must not be loaded without its key.
         let is_requeued = |transfer: &&Transfer| {

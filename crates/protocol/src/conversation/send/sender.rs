@@ -64,6 +64,7 @@ impl Sender {
             please_link: Vec::new(),
             polling: Polling::default(),
             waiting_since: now,
+            restored_wait: None,
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -73,6 +74,8 @@ impl Sender {
     }
 
     pub fn restore(&mut self, id: QueueId, rows: StoredQueue) {
+        let since = rows.pending_since_ms.filter(|_| !id.stream.is_of_parcels()).map(|ms| Time::from_millis(ms.get()));
+        self.restored_wait = self.restored_wait.into_iter().chain(since).min();
         self.outbox.restore(id, rows);
     }
 
@@ -160,6 +163,16 @@ impl Sender {
         (self.undelivered() > 0).then_some(self.waiting_since)
     }
 
+    /// How long mail has not moved. The store does not know when it last did, so a start goes by its age.
+    pub fn wait(&self, now: Time, date: Time) -> Option<Time> {
+        let age = self.restored_wait.map(|since| date.saturating_sub(since)).unwrap_or_default();
+        Some(now.saturating_sub(self.waiting_since()?).max(age))
+    }
+
+    pub(super) fn begin_wait(&mut self, now: Time) {
+        (self.waiting_since, self.restored_wait) = (now, None);
+    }
+
     pub fn usage(&self) -> MemoryUse {
         let held =
             self.transfers.iter().map(Transfer::memory).chain(self.outbox.queues().iter().map(Queue::memory)).sum();
@@ -202,7 +215,7 @@ impl Sender {
     pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Option<Content>) {
         if !self.has_work() || self.budgets_allow(cx, row.stream.priority()) && !self.has_work_within_budgets(cx) {
             self.note_progress(cx.now);
-            self.waiting_since = cx.now;
+            self.begin_wait(cx.now);
             self.window.reopen(cx.now, cx.tuning);
         }
         // What is keyed for a recipient that has since crashed is marked, and a mailbox's are seldom on.

@@ -1,5 +1,5 @@
-"""Three voters go back to a snapshot. The fourth member exits, and says: "Stop every member, move `data` aside on
-those whose disks were old, and start them all". That is followed to the letter.
+"""Three voters go back to a snapshot with mail that the fourth member lacks. That one exits, and once said: "Stop every
+member, move `data` aside on those whose disks were old, and start them all". That is followed to the letter.
 
 Mail from before the snapshot was whole on those disks, and the office was serving it. --control: the advice is not
 followed.
@@ -38,8 +38,16 @@ def test():
         for it in members:
             it.launch()
 
+    def fork(folder):
+        """The voters would otherwise copy the fourth, whose history would hold all of theirs."""
+        os.rename(folder, f"{folder}.snapshot")
+        os.rename(f"{folder}.earlier", folder)
+
+    restart([*voters, fourth], lambda folder: copy_folder(folder, f"{folder}.earlier"))
+    until(lambda: all(it.serves() for it in [*voters, fourth]), 40, "the group does not serve")
+    time.sleep(3)
     before = send()
-    restart(voters, lambda folder: copy_folder(folder, f"{folder}.snapshot"))
+    restart([*voters, fourth], fork)
     until(lambda: all(it.serves() for it in [*voters, fourth]), 40, "the group does not serve")
     time.sleep(3)
     after = send()

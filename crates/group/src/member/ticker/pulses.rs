@@ -31,7 +31,9 @@ pub fn send_pulses(process: &Arc<Process>, membership: &Membership) -> Vec<Membe
             tracing::warn!(member, "a member has gone silent");
             process.peers.hang_up(member);
         }
-        if tick.is_multiple_of(process.tuning.full_packets_every) && contact.unanswered.is_none() {
+        // One line at a time, since all may share a thin link.
+        if (tick + u64::from(member)).is_multiple_of(process.tuning.full_packets_every) && contact.unanswered.is_none()
+        {
             spawn(process.peers.clone().try_full_packets(member));
         }
         let is_watched = leader.is_none_or(|leader| [process.me, member].contains(&leader.member))

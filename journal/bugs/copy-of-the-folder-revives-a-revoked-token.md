@@ -8,6 +8,6 @@
 
 **Cause.** `have_moved` (crates/api/src/access/tokens/restoring.rs) takes a list that came along for proof of a move.
 
-**Fix.** A revocation leaves its mark in `data` as well as beside it, so any copy from after it has one. To void every copied token would be simpler, but a move to a new disk would then end all staff links. If both copies are from before the revocation, nothing tells them from such a move.
+**Fix.** The list of files in use has a twin in `data`, and a copied token keeps its secret only if the two agree. Our first fix put each revocation's mark in `data`, which [a restore then lost](restored-data-forgets-a-revocation.md). To void every copied token would be simpler, but a move to a new disk would then end all staff links. If both copies are from before the revocation, nothing tells them from such a move.
 
 **Test.** `backups/copy_of_the_folder_revives_a_revoked_token.py`

@@ -1,6 +1,6 @@
 # A restore loses the drafts of a token that was replaced since the saved copy
 
-**Open.** Found by an independent tester (a model), who tried the fixes of revived tokens.
+**Found by.** An independent tester (a model), who tried the fixes of revived tokens.
 
 **Promise.** "Make it again under that name, and it keeps its drafts" (docs/operations.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `cp` keeps the inode, so the revoked token's record passes for an original, and is not voided. `fit_to` (crates/api/src/access/tokens/restoring.rs) removes only voided records, and writes the backup's id only where no file is.
 
-**Fix to try.** Have `fit_to` first remove every record that has ended.
+**Fix.** The list of files in use has each one's hash, so other bytes in the same file count as a copy.
 
 **Test.** `backups/restore_loses_a_replaced_tokens_drafts.py`

@@ -1,6 +1,6 @@
 # A restore brings back a name's second token that was revoked under 0.6
 
-**Open.** Found by an independent tester (a model), who tried the fixes of revived tokens.
+**Found by.** An independent tester (a model), who tried the fixes of revived tokens.
 
 **Promise.** A token whose file comes from a copy loses its secret (docs/operations.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `token-NAME.revoked` names only the first, and a record that `cp` has overwritten still passes for an original.
 
-**Fix to try.** Keep each record's digest in `tokens-in-use`, beside its file's id.
+**Fix.** The list of files in use has each one's hash, so other bytes in the same file count as a copy.
 
 **Test.** `upgrades/restore_revives_a_second_token_that_06_revoked.py`

@@ -8,6 +8,6 @@
 
 **Cause.** `cp` writes into the file that is there, so the copy has the original's inode and birth time. A revocation by 0.7 leaves an `.ended` mark, which covers that. One by 0.6 left none.
 
-**Fix.** The record that 0.6 kept of the first revoked token of each name counts as its mark. Of later ones of that name 0.6 left no trace.
+**Fix.** The list of files in use has each one's hash. Our first fix went by the record that 0.6 keeps of a revoked token, which covers [only a name's first](restore-revives-a-second-token-that-06-revoked.md).
 
 **Test.** `upgrades/restore_revives_a_token_that_06_revoked.py`

@@ -1,6 +1,6 @@
 # After a restore, a copy of `data` no longer knows of a revocation
 
-**Open.** Found by an independent tester (a model), who tried the fixes of revived tokens.
+**Found by.** An independent tester (a model), who tried the fixes of revived tokens.
 
 **Promise.** A token whose file comes from a copy loses its secret (docs/operations.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** Only a revocation writes the `.ended` mark in `data`. A restore makes a new `data`, which lacks it.
 
-**Fix to try.** At each start, copy the folder's marks into `data`. Copies that are both older than the revocation would still pass for a move, so dropping `have_moved` does more.
+**Fix.** The marks in `data` are gone. It has a twin of the list of files in use, which each start writes, and a copied token keeps its secret only if the two agree.
 
 **Test.** `backups/restored_data_forgets_a_revocation.py`

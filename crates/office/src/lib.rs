@@ -135,7 +135,7 @@ impl Process {
     fn distrust_what_may_be_outdated(&self, store: &mut Store, header: &Header) -> Result<()> {
         let tokens = TokenFiles::of(&self.folder);
         let is_empty = header.epoch_state == EpochState::New && header.start.is_none();
-        if is_empty || header.epoch_state == EpochState::Old && !tokens.have_moved()? {
+        if is_empty || header.epoch_state == EpochState::Old {
             for name in tokens.void_copies()? {
                 tracing::warn!(
                     name,

@@ -1,4 +1,3 @@
-# Expected to fail: has lost its draft
 """docs/operations.md: a token whose file comes from the saved copy "loses its secret, and `restore` names it. Make it
 again under that name, and it keeps its drafts."
 

@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token reads
 """The saved files are copied with `token*`, and a token is revoked. Later the office is restored from a new backup,
 and after that `data` is copied. The disk is lost, and both copies are put back. The token must get 401.
 

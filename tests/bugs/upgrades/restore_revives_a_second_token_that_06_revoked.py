@@ -1,4 +1,3 @@
-# Expected to fail: the token that was revoked reads
 """Under 0.6 the second token of a name is stolen, revoked and made again. After the upgrade the saved files are copied
 into the folder, as `cp` does it, and a new backup is restored. The stolen token must get 401.
 

@@ -1,6 +1,6 @@
 //! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
 
-use super::{Record, Scope, Token, check_name, name_of, owner_of};
+use super::{Record, Scope, Token, check_name, owner_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
@@ -38,27 +38,17 @@ impl TokenFiles {
 
     /// Outlasts any record of that token which is put back. A disk that is too full must not stop the revocation.
     pub(super) fn mark_ended(&self, owner: &str) {
-        // A `data` that is empty must stay so, for a restore.
-        let is_in_use = |folder: &Path| folder.read_dir().is_ok_and(|mut files| files.next().is_some());
-        for mark in self.end_marks(owner).iter().filter(|mark| mark.parent().is_some_and(is_in_use)) {
-            if let Err(error) = splitmesh_durable::replace(mark, Access::Private, b"") {
-                tracing::warn!(%error, ?mark, "cannot note a revocation");
-            }
+        if let Err(error) = splitmesh_durable::replace(&self.end_mark(owner), Access::Private, b"") {
+            tracing::warn!(%error, "cannot note a revocation outside `data`");
         }
     }
 
     pub(super) fn has_ended(&self, owner: &str) -> Result<bool> {
-        let ([outer, inner], name) = (self.end_marks(owner), name_of(owner));
-        // All that a revocation by 0.6 has left.
-        let first = self.revoked(name).ok().flatten().and_then(|stored| self.parse(name, &stored).ok());
-        Ok(first.is_some_and(|it| owner_of(name, it.id.as_deref()) == owner)
-            || outer.try_exists()?
-            || inner.try_exists()?)
+        Ok(self.end_mark(owner).try_exists()?)
     }
 
-    /// Either the folder or its `data` may be put back from an older copy than the other.
-    fn end_marks(&self, owner: &str) -> [PathBuf; 2] {
-        [self.dir.clone(), Folder::at(&self.dir).data_path()].map(|folder| folder.join(format!("token-{owner}.ended")))
+    fn end_mark(&self, owner: &str) -> PathBuf {
+        self.dir.join(format!("token-{owner}.ended"))
     }
 
     pub(super) fn write(&self, name: &str, record: &Record) -> Result<()> {
@@ -74,6 +64,9 @@ impl TokenFiles {
         // One that cannot be opened has no writes, and must still be revocable.
         let record = File::open(&path).ok();
         let token = self.named(name).ok().flatten().inspect(|token| self.mark_ended(&token.owner));
+        if let Err(error) = self.strike_original(name) {
+            tracing::warn!(%error, "cannot note a revocation in the list of tokens");
+        }
         let is_first = token.is_some() && !path.with_extension(REVOKED).exists();
         // A disk that is too full for the new name must not stop the revocation.
         let is_kept = is_first && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();

@@ -5,41 +5,59 @@
 
 use super::{DOCUMENT_PREFIX, Record, TokenFiles, name_of, owner_of};
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use splitmesh_durable::Access;
+use splitmesh_node::folder::Folder;
 use splitmesh_store::FileId;
+use std::path::{Path, PathBuf};
 
-/// Lists the files that are in use.
+/// Lists the files that are in use. `data` has its twin, so the two agree only if they are of one moment.
 const ORIGINALS: &str = "tokens-in-use";
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Original {
+    file: FileId,
+    /// `cp` can put other bytes in the same file.
+    hash: String,
+}
+
 impl TokenFiles {
-    /// For an office that starts on the data that it had. Its whole folder may have been moved.
+    /// For an office that starts, once any copies are void.
     pub fn note_originals(&self) -> Result<()> {
         let _lock = self.lock()?;
-        self.list_originals(self.names()?.iter().map(|name| self.file_id(name)).collect::<Result<_>>()?)
+        let files = self.names()?.iter().map(|name| self.original(name)).collect::<Result<Vec<_>>>()?;
+        self.lists().iter().try_for_each(|list| write_list(list, &files))
     }
 
     pub(super) fn note_original(&self, name: &str) -> Result<()> {
-        self.list_originals([self.originals(), vec![self.file_id(name)?]].concat())
+        let file = self.original(name)?;
+        self.edit_lists(|files| files.push(file))
     }
 
-    fn list_originals(&self, files: Vec<FileId>) -> Result<()> {
-        if files != self.originals() {
-            splitmesh_durable::replace(&self.dir.join(ORIGINALS), Access::Private, &serde_json::to_vec(&files)?)?;
-        }
-        Ok(())
+    pub(super) fn strike_original(&self, name: &str) -> Result<()> {
+        let file = self.original(name)?;
+        self.edit_lists(|files| files.retain(|it| it.hash != file.hash))
     }
 
-    /// Whether the list came along from where its files were in use. A copy that is kept for a restore has no list.
-    pub fn have_moved(&self) -> Result<bool> {
-        let here = Vec::from_iter(self.names()?.iter().filter_map(|name| self.file_id(name).ok()));
-        Ok(self.originals().iter().any(|original| !here.contains(original)))
+    fn edit_lists(&self, edit: impl FnOnce(&mut Vec<Original>)) -> Result<()> {
+        let [list, twin] = self.lists();
+        let mut files = read_list(&list);
+        // A `data` that is empty must stay so, for a restore.
+        let has_data = Folder::at(&self.dir).data_path().read_dir().is_ok_and(|mut all| all.next().is_some());
+        let is_in_step = has_data && files == read_list(&twin);
+        edit(&mut files);
+        write_list(&list, &files)?;
+        if is_in_step { write_list(&twin, &files) } else { Ok(()) }
     }
 
     /// Takes the secret from each token whose file is a copy, and gives their names.
+    /// A file that has moved along with both lists is no copy.
     pub fn void_copies(&self) -> Result<Vec<String>> {
-        let (originals, mut voided) = (self.originals(), Vec::new());
+        let ([listed, twin], mut voided) = (self.lists().map(|list| read_list(&list)), Vec::new());
         for name in self.names()? {
-            if !originals.contains(&self.file_id(&name)?) && self.void(&name)? {
+            let found = self.original(&name)?;
+            let is_it = |it: &Original| it.hash == found.hash && (it.file == found.file || listed == twin);
+            if !listed.iter().any(is_it) && self.void(&name)? {
                 voided.push(name);
             }
         }
@@ -76,15 +94,24 @@ impl TokenFiles {
         Ok(voided()?.map(|token| token.name).collect())
     }
 
-    /// None, if the list cannot be read.
-    fn originals(&self) -> Vec<FileId> {
-        std::fs::read(self.dir.join(ORIGINALS))
-            .ok()
-            .and_then(|list| serde_json::from_slice(&list).ok())
-            .unwrap_or_default()
+    fn lists(&self) -> [PathBuf; 2] {
+        [self.dir.join(ORIGINALS), Folder::at(&self.dir).data_path().join(ORIGINALS)]
     }
 
-    fn file_id(&self, name: &str) -> Result<FileId> {
-        Ok(FileId::of(&self.path(name)?)?)
+    fn original(&self, name: &str) -> Result<Original> {
+        let hash = blake3::hash(&self.stored(name)?.unwrap_or_default()).to_string();
+        Ok(Original { file: FileId::of(&self.path(name)?)?, hash })
     }
+}
+
+/// Empty, if it cannot be read.
+fn read_list(path: &Path) -> Vec<Original> {
+    std::fs::read(path).ok().and_then(|list| serde_json::from_slice(&list).ok()).unwrap_or_default()
+}
+
+fn write_list(path: &Path, files: &[Original]) -> Result<()> {
+    if files != read_list(path) {
+        splitmesh_durable::replace(path, Access::Private, &serde_json::to_vec(files)?)?;
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
 # After the upgrade, the first member refuses every token from before the office grew
 
-**Open.** Found by an independent tester (a model). `e5cdd833` brought it: the program from before passes.
+**Found by.** An independent tester (a model). `e5cdd833` brought it: the program from before passes.
 
 **Promise.** "Idempotency keys, cursors, leases and scoped tokens hold at all of them" (docs/members.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** Those versions cleared the founder's token files away as a revocation does, which leaves `token-NAME.revoked`. `TokenFiles::has_ended` (crates/api/src/access/tokens/files.rs) now takes that file for a revocation.
 
-**Fix to try.** Heed that file only at a plain office. Have a member that has caught up remove those whose token is alive in its database.
+**Fix.** A `.revoked` file no longer counts as a revocation. We had made it so to fix [another bug](restore-revives-a-token-that-06-revoked.md), which the hashes in the list of files now cover.
 
 **Test.** `first_member_refuses_tokens_from_before_growth.py`

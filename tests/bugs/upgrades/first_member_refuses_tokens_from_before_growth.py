@@ -1,4 +1,3 @@
-# Expected to fail: a token that nobody revoked
 """Scoped tokens hold at all members (docs/members.md). An office of 0.6 makes a token, grows, and is upgraded.
 
 --control: the token is made after it has grown.

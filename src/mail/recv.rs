@@ -283,7 +283,7 @@ impl Reader {
     fn push(&mut self, command: &str) -> Result<Vec<Item>> {
         let mut wait = Duration::ZERO;
         loop {
-            let run = |item: &Item| {
+            let run = |item: &Item, lease: &worker::Lease| {
                 ensure!(
                     self.revoked_too || !item.entry.sender_revoked,
                     "its sender's key has been revoked, so it may be a thief's. Have a person read it with \
@@ -291,7 +291,7 @@ impl Reader {
                     shlex::try_quote(&plain(&item.entry.channel))?,
                     item.entry.id
                 );
-                exec::run(command, item, &self.client)
+                exec::run(command, item, lease, &self.client)
             };
             if let Some((item, rejected)) = worker::handle_next(&self.client, self.channel.as_deref(), wait, run)? {
                 self.warn_if_revoked(&item);
@@ -311,14 +311,16 @@ impl Reader {
         item.check(&self.client)?;
         let (mut out, mut has_begun) = (File::from(std::io::stdout().as_fd().try_clone_to_owned()?), false);
         let mut _lock = None;
-        let written = item.read(&self.client, |bytes| {
+        let written = item.stretches().try_for_each(|stretch| {
+            let fetch = || self.client.content(&item.entry.id, stretch.clone());
+            let bytes = if has_begun { self.through_outages(fetch) } else { fetch() }?;
             if !has_begun {
                 // First, so that whoever has the next turn finds it.
                 _lock = notes.write(item)?;
                 turn.confirm()?;
             }
             has_begun = true;
-            out.write_all(bytes).context("cannot write the message, so it is kept")
+            out.write_all(&bytes).context("cannot write the message, so it is kept")
         });
         if written.is_err() {
             notes.take_back(item);
@@ -343,14 +345,20 @@ impl Reader {
     /// They have been written or printed, so it is the collect alone that may be repeated.
     fn collect(&self, items: &[Item], rejected: Option<&str>) -> Result<()> {
         self.count(items);
+        self.through_outages(|| self.client.collect(items.iter().map(|item| &item.entry.id), rejected))
+            .context("what has been written may still be in the inbox")
+    }
+
+    /// For a request that finishes what cannot be taken back.
+    fn through_outages<T>(&self, request: impl Fn() -> Result<T>) -> Result<T> {
         let began = Instant::now();
         loop {
-            match self.client.collect(items.iter().map(|item| &item.entry.id), rejected) {
+            match request() {
                 Err(error) if client::may_pass(&error) && (self.is_patient || began.elapsed() < RESTARTING) => {
                     self.progress.set_message("the office does not answer; waiting for it");
                     std::thread::sleep(PAUSE);
                 }
-                outcome => return outcome.context("what has been written may still be in the inbox"),
+                outcome => return outcome,
             }
         }
     }

@@ -1,13 +1,16 @@
 //! Listing, reading and collecting what has been delivered here.
 //!
 //! `bodies` reads many messages at once. Several readers share the inbox by `claim`, by `turn` (both rest on `leases`) or
-//! in `parts`. `old_pieces` joins the files of earlier versions.
+//! in `parts`. `old_pieces` joins the files of earlier versions. `shown` knows what a restart need not mark, and
+//! `rereading` what is no longer damaged.
 
 pub mod bodies;
 pub mod claim;
 pub mod leases;
 pub mod old_pieces;
 pub mod parts;
+pub mod rereading;
+pub mod shown;
 pub mod turn;
 
 use crate::access::Access;
@@ -26,6 +29,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use http_range::{HttpRange, HttpRangeParseError};
+use leases::EarlierClaims;
 use parts::Part;
 use serde::Deserialize;
 use splitmesh_node::runtime::Handle;
@@ -86,16 +90,19 @@ impl Selection {
 ///
 /// A read that finds damage has the office fetch the message again, so this waits a while for that.
 pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
+    api.office.shown.wait_until_known().await;
+    // Once for all of them.
+    api.office.shown.add(rows.iter().map(|row| row.message.order).max().unwrap_or(0));
     let (end, mut arrivals) = (Instant::now() + HEALING, api.office.signals.inbox.subscribe());
-    let mut entries = Vec::with_capacity(rows.len());
+    let (mut entries, claims) = (Vec::with_capacity(rows.len()), &mut EarlierClaims::default());
     for (row, mut envelope) in rows.iter().zip(api.office.envelopes(rows).await) {
         entries.extend(loop {
             if !matches!(envelope, Err(store::Error::Damaged(_))) {
-                break envelope?.map(|envelope| entry(api, row, envelope));
+                break envelope?.map(|envelope| entry(api, row, envelope, claims));
             }
             // Damage that is known already has had its wait, and must not slow every list.
             if row.message.damaged || timeout_at(end, arrivals.changed()).await.is_err() {
-                break Some(InboxEntry { damaged: true, ..entry(api, row, Envelope::default()) });
+                break Some(InboxEntry { damaged: true, ..entry(api, row, Envelope::default(), claims) });
             }
             envelope = api.office.envelopes(std::slice::from_ref(row)).await.remove(0);
         });
@@ -120,8 +127,13 @@ pub fn entry(
     api: &Api,
     row: &InboxRow,
     Envelope { filename, content_type, subject, author, meta, .. }: Envelope,
+    claims: &mut EarlierClaims,
 ) -> InboxEntry {
-    let (office, message) = (&api.office, &row.message);
+    let (office, message, damaged) = (&api.office, &row.message, is_damaged(&api.office, row));
+    office.shown.add(message.order);
+    if damaged {
+        office.rereading.add(message.id);
+    }
     InboxEntry {
         id: message.id.to_string(),
         from: office.office_name(message.id.from),
@@ -137,9 +149,9 @@ pub fn entry(
         sent_at_is_estimate: row.is_date_in_doubt || row.is_dated_ahead(),
         received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked: is_sender_revoked(office, row),
-        damaged: is_damaged(office, row),
+        damaged,
         cursor: listing::cursor(office.incarnation, message.order),
-        redelivered: message.is_redelivered(office.incarnation),
+        redelivered: office.shown.before_this_start(message) || claims.have_had(api, row),
         attempts: None,
         claim: None,
     }
@@ -327,7 +339,10 @@ fn asked_range(headers: &HeaderMap, tag: &str, len: u32) -> Result<Option<Range<
 }
 
 pub async fn bytes(api: App, access: Access, Id(id): Id, headers: HeaderMap) -> Result<Response> {
-    let (len, tag) = (opened(&api, &access, id)?.ok_or_else(|| absent(id))?.bytes(), format!("\"{id}\""));
+    let row = opened(&api, &access, id)?.ok_or_else(|| absent(id))?;
+    let (len, tag) = (row.bytes(), format!("\"{id}\""));
+    // A file's first pieces come before the row that stands for it.
+    api.office.shown.add(row.message.order);
     let asked = match asked_range(&headers, &tag, len) {
         Err(error) => return Ok(([(header::CONTENT_RANGE, format!("bytes */{len}"))], error).into_response()),
         Ok(asked) => asked,

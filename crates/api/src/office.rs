@@ -1,7 +1,9 @@
 //! The office as a request reaches it. Every write passes here, so none is made for a token that has been revoked.
 
-use crate::access::guard::{caller, permit};
+use crate::access::guard::{self, caller, permit};
 use crate::error::{Error, Result};
+use crate::inbox::rereading::Rereading;
+use crate::inbox::shown::Shown;
 use crate::members::tenure::Tenure;
 use crate::outbox::room::{self, OutboxRoom};
 use crate::outbox::send::DEFAULT_DEADLINE;
@@ -17,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// A few round trips to the relays.
 const WAIT_FOR_STANDING: std::time::Duration = std::time::Duration::from_secs(3);
 
-type Answer<T> = Result<std::result::Result<T, Failure>>;
+pub type Answer<T> = Result<std::result::Result<T, Failure>>;
 
 /// An upload that holds the one body of some drafts.
 #[derive(Clone, Copy)]
@@ -34,6 +36,8 @@ pub fn payer() -> Result<Payer> {
 pub struct Office {
     handle: Handle,
     pub outbox_room: OutboxRoom,
+    pub shown: Shown,
+    pub rereading: Rereading,
 }
 
 /// For reading. [`Office::write`] hides the method of the handle that writes.
@@ -49,6 +53,8 @@ impl Office {
     pub fn new(handle: Handle, limits: Amount, spares_give_way: bool) -> Self {
         let of_members = handle.peers.as_ref().map(|peers| peers.spares_give_way.clone());
         Self {
+            shown: Shown::inherit(&handle),
+            rereading: Rereading::default(),
             handle,
             outbox_room: OutboxRoom::new(limits, of_members.unwrap_or(std::sync::Arc::new(spares_give_way.into()))),
         }
@@ -74,7 +80,7 @@ impl Office {
             Some(Staged { upload, len }) => Command::accept_upload(upload, len, drafts.clone()),
             None => self.outbox_room.accept(drafts.clone()),
         };
-        let outcome = self.take_room(command, room::amount_of(&drafts), provided, memory).await?;
+        let outcome = guard::accepting(self.take_room(command, room::amount_of(&drafts), provided, memory)).await?;
         self.wait_for_stamp(&drafts, outcome.as_deref().unwrap_or_default()).await;
         Ok(outcome)
     }
@@ -101,10 +107,13 @@ impl Office {
     }
 
     pub async fn check_can_accept(&self, drafts: &[Draft]) -> Result<()> {
+        self.check_serves()?;
         self.wait_for_relays().await;
         self.check_serves()?;
         self.check_folder_is_current().await?;
-        self.check_standing(drafts).await
+        let standing = self.check_standing(drafts).await;
+        // The relays may have told it otherwise in that wait.
+        self.check_serves().and(standing)
     }
 
     /// So that a short deadline counts time switched off, though the power goes just after the answer.
@@ -124,7 +133,10 @@ impl Office {
         self.signals.standing.borrow().lacks_witnesses
     }
 
-    pub fn check_serves(&self) -> Result<()> {
+    fn check_serves(&self) -> Result<()> {
+        if self.signals.is_revoked.load(Relaxed) {
+            return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
+        }
         if self.signals.is_standing_down.load(Relaxed) {
             return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));
         }
@@ -161,6 +173,7 @@ impl Office {
 
     /// A message that was marked damaged and now reads whole loses its mark, or collecting it would report it lost.
     pub async fn bodies(&self, rows: &[InboxRow]) -> Vec<store::Result<Option<Content>>> {
+        self.shown.add(rows.iter().map(|row| row.message.order).max().unwrap_or(0));
         let contents = self.handle.bodies(rows).await;
         for (row, content) in rows.iter().zip(&contents) {
             if row.message.damaged && matches!(content, Ok(Some(_))) {

@@ -7,4 +7,5 @@ mod sockets;
 
 pub use folder::Folder;
 pub use machine::ThisMachine;
+pub use memory::SharedMemory;
 pub use sockets::{Server, Sockets};

@@ -21,7 +21,7 @@ pub const ARRIVING: &str = ".arriving";
 pub fn save_all(client: &Client, root: &Path, channel: &str) -> Result<()> {
     forget_collected(client, root)?;
     while let Some((Item { entry, .. }, ())) =
-        worker::handle_next(client, Some(channel), LONGEST_WAIT, |item| save(client, root, item))?
+        worker::handle_next(client, Some(channel), LONGEST_WAIT, |item, _| save(client, root, item))?
     {
         client.collect([&entry.id], None)?;
         Arrival::of(root, &entry.id).forget()?;

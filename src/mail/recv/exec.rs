@@ -3,7 +3,8 @@
 use super::files::harmless;
 use super::scan::Item;
 use crate::client::Client;
-use anyhow::{Context, Result, bail};
+use crate::mail::worker::Lease;
+use anyhow::{Context, Result, anyhow, bail};
 use splitmesh_api::InboxEntry;
 use splitmesh_protocol::store::MAX_REJECTION;
 use std::io::{self, Read, Write};
@@ -16,9 +17,10 @@ const META: &str = "SPLITMESH_META_";
 const REJECTS: i32 = 65;
 /// A process that the command leaves behind may keep its standard error open for ever.
 const LAST_WORDS: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Gives the command's reason if it has rejected the message.
-pub fn run(command: &str, item: &Item, client: &Client) -> Result<Option<String>> {
+pub fn run(command: &str, item: &Item, lease: &Lease, client: &Client) -> Result<Option<String>> {
     let mut guard = Command::new("/proc/self/exe");
     // Those of a command that has started this process would pass for the message's.
     for (inherited, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with(META)) {
@@ -30,8 +32,18 @@ pub fn run(command: &str, item: &Item, client: &Client) -> Result<Option<String>
     let (stderr, last_line) = (child.stderr.take().expect("it is piped"), Arc::new(Mutex::default()));
     let (line, (copying, copied)) = (last_line.clone(), mpsc::channel());
     std::thread::spawn(move || copying.send(pass_on(stderr, &line)));
-    let handed_over = item.read(client, |bytes| input.write_all(bytes).context("cannot hand it over")).map(|()| input);
-    let status = child.wait()?;
+    let mut handed_over =
+        item.read(client, |bytes| input.write_all(bytes).context("cannot hand it over")).map(|()| input);
+    let (waiting, ended) = mpsc::channel();
+    std::thread::spawn(move || waiting.send(child.wait()));
+    let status = loop {
+        match ended.recv_timeout(LOOK_EVERY) {
+            Ok(status) => break status?,
+            // That closes its input.
+            Err(_) if lease.is_lost() => handed_over = Err(anyhow!("its lease has ended, so the command was stopped")),
+            Err(_) => {}
+        }
+    };
     let _ = copied.recv_timeout(LAST_WORDS);
     // Closing it sooner would have ended the command.
     drop(handed_over?);

@@ -6,6 +6,7 @@ use splitmesh_api::{InboxEntry, Priority, is_old_piece};
 use splitmesh_sharing::{Envelope, MAX_BODY, Piece};
 use splitmesh_store::{OldFile, OldPiece};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 const FIRST_PAGE: usize = 16;
@@ -25,12 +26,13 @@ impl Item {
 
     /// Gives `take` its bytes in order. Each stretch is a request of its own, so `take` may be as slow as it likes.
     pub fn read(&self, client: &Client, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let InboxEntry { id, bytes, .. } = &self.entry;
-        if !self.is_large() {
-            return take(&client.content(id, None)?);
-        }
-        let stretch = |start: u32| start..(start + MAX_BODY as u32).min(*bytes);
-        (0..*bytes).step_by(MAX_BODY).try_for_each(|start| take(&client.content(id, Some(stretch(start)))?))
+        self.stretches().try_for_each(|stretch| take(&client.content(&self.entry.id, stretch)?))
+    }
+
+    /// `None` is all of it.
+    pub fn stretches(&self) -> impl Iterator<Item = Option<Range<u32>>> {
+        let stretch = |start: u32| self.is_large().then(|| start..(start + MAX_BODY as u32).min(self.entry.bytes));
+        (0..self.entry.bytes.max(1)).step_by(MAX_BODY).map(stretch)
     }
 
     /// For one that a claim has given, since a claim passes over nothing.

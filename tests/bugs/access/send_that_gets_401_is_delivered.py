@@ -1,4 +1,3 @@
-# Expected to fail: got 401 and was delivered
 """docs/api.md: "A request that gets a 503 or no answer may have been accepted." For any other 4xx than 408 and 409,
 "fix what the text names".
 

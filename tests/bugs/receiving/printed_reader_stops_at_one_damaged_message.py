@@ -1,4 +1,3 @@
-# Expected to fail: another office's sound mail is not read
 """docs/api.md, of its readers: "What is not whole yet stays in the inbox, with the later mail of its sender's channel."
 
 One bit goes bad in a message whose sender is off. The printed bulk reader, which is started again whenever it exits,

@@ -1,4 +1,3 @@
-# Expected to fail: a revoked office that knows it accepts
 """A revoked office is started, and a program sends at once. The office holds those sends for 5 s to hear from its
 relays, is told that it is revoked, and then accepts them. Control: the program sends once the office knows.
 """

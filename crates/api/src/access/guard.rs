@@ -6,6 +6,8 @@ use super::tokens::Permit;
 use crate::error::{Error, Result};
 use crate::http::encoding;
 use crate::members::peers::{catch_up, vouch};
+use crate::office::Answer;
+use crate::types::Code;
 use crate::{Api, App};
 use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
@@ -18,7 +20,10 @@ use futures_util::future::{Either, select};
 use hyper::body::{Frame, SizeHint};
 use splitmesh_group::{Phase, Status};
 use splitmesh_node::http::{Connection, Holder};
+use splitmesh_node::runtime::Failure;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -26,23 +31,52 @@ use tokio::sync::watch;
 pub const RECHECK_EVERY: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
-    static CALLER: Option<Access>;
+    static CALLER: Option<Caller>;
+}
+
+#[derive(Clone)]
+struct Caller {
+    access: Access,
+    /// How many of its request's commands have accepted mail, or may.
+    acceptances: Arc<AtomicUsize>,
+}
+
+impl Caller {
+    fn current() -> Option<Self> {
+        CALLER.try_with(Clone::clone).ok().flatten()
+    }
+
+    fn may_have_sent(&self) -> bool {
+        self.acceptances.load(Relaxed) > 0
+    }
 }
 
 /// The token that this task works for, if it has not been revoked. `None` for the office's own work.
 pub fn caller() -> Result<Option<Access>> {
-    let caller = CALLER.try_with(Clone::clone).ok().flatten();
+    let caller = Caller::current().map(|caller| caller.access);
     caller.iter().try_for_each(Access::confirm).map(|()| caller)
 }
 
 /// Hold it for as long as a change that this task has begun can take effect.
 pub fn permit() -> Result<Permit> {
-    CALLER.try_with(Clone::clone).ok().flatten().map_or(Ok(Permit::Unconditional), |access| access.permit())
+    Caller::current().map_or(Ok(Permit::Unconditional), |caller| caller.access.permit())
 }
 
 /// For work that a request hands to another task.
 pub fn for_same_caller<F: Future>(work: F) -> impl Future<Output = F::Output> {
-    CALLER.scope(CALLER.try_with(Clone::clone).ok().flatten(), work)
+    CALLER.scope(Caller::current(), work)
+}
+
+/// For a write that accepts mail. Unless it is refused, the request is no longer answered with 401, which would say that
+/// nothing was sent.
+pub async fn accepting<T>(write: impl Future<Output = Answer<T>>) -> Answer<T> {
+    let Some(Caller { acceptances, .. }) = Caller::current() else { return write.await };
+    acceptances.fetch_add(1, Relaxed);
+    let outcome = write.await;
+    if matches!(outcome, Err(Error { error: Code::Unauthorized, .. }) | Ok(Err(Failure::Refused(_)))) {
+        acceptances.fetch_sub(1, Relaxed);
+    }
+    outcome
 }
 
 /// Demands a token, and sees that no answer is ever run, framed or cached by a browser.
@@ -70,8 +104,14 @@ async fn serve(
     let (token, need) = (token_of(&request).unwrap_or_default(), need(&request));
     // The answer to a write has been matched by a majority already.
     let is_read = request.method().is_safe();
-    let access = admit(api, &token, need).await?;
-    connection.iter().for_each(|connection| connection.belongs_to(Holder::Token(access.name().map(str::to_owned))));
+    let file_under = |access: &Access| {
+        connection.iter().for_each(|connection| connection.belongs_to(Holder::Token(access.name().map(str::to_owned))));
+    };
+    // While it waits for the log, it must not count among the few strangers.
+    if api.office.group().is_some() {
+        Access::of(&api.tokens, &token).iter().for_each(file_under);
+    }
+    let access = admit(api, &token, need).await.inspect(file_under)?;
     encoding::check_request(request.headers())?;
     request.extensions_mut().insert(access.clone());
     let run = async |request| {
@@ -84,22 +124,30 @@ async fn serve(
     // A member that has lost the others would not hear of a revocation.
     let group = api.office.group().filter(|_| matches!(need, Need::Latest)).map(|group| group.status().clone());
     let guarded = |body, group| Body::new(Guarded { body, access: access.clone(), group });
-    let answer = CALLER.scope(Some(access.clone()), run(request.map(|body| guarded(body, None))));
-    match select(pin!(answer), pin!(revocation(&access))).await {
-        Either::Left((response, _)) => {
-            let response = access.confirm().and(response)?;
-            // An error or an `accepted` holds no mail, and breaking it off would leave its client with no answer.
-            let may_hold_mail = response.status().is_success() && response.status() != StatusCode::ACCEPTED;
-            Ok(if may_hold_mail { response.map(|body| guarded(body, group)) } else { response })
-        }
-        Either::Right((revoked, _)) => Err(revoked),
+    let caller = Caller { access: access.clone(), acceptances: Arc::default() };
+    let answer = CALLER.scope(Some(caller.clone()), run(request.map(|body| guarded(body, None))));
+    let response = match select(pin!(answer), pin!(revocation(&caller))).await {
+        Either::Left((response, _)) => response,
+        Either::Right((revoked, _)) => return Err(revoked),
+    };
+    if caller.may_have_sent() {
+        let cut_short = || Error::new(Code::OutcomeUnknown, "this token was revoked while its mail was being accepted");
+        return Some(response.into_response())
+            .filter(|it| it.status() != StatusCode::UNAUTHORIZED)
+            .ok_or_else(cut_short);
     }
+    let response = access.confirm().and(response)?;
+    // An error or an `accepted` holds no mail, and breaking it off would leave its client with no answer.
+    let may_hold_mail = response.status().is_success() && response.status() != StatusCode::ACCEPTED;
+    Ok(if may_hold_mail { response.map(|body| guarded(body, group)) } else { response })
 }
 
-async fn revocation(access: &Access) -> Error {
+async fn revocation(caller: &Caller) -> Error {
     loop {
         tokio::time::sleep(RECHECK_EVERY).await;
-        if let Err(revoked) = access.confirm() {
+        if let Err(revoked) = caller.access.confirm()
+            && !caller.may_have_sent()
+        {
             return revoked;
         }
     }

@@ -1,5 +1,6 @@
 //! `/v1/inbox/bodies`: each message's entry as a line of JSON, and then its bytes.
 
+use super::leases::EarlierClaims;
 use super::{AS_ATTACHMENT, Inbox, ListQuery};
 use crate::access::Access;
 use crate::error::{Error, Result};
@@ -60,6 +61,7 @@ pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResp
 
 /// The answer ends before a message that cannot be read, so that no cursor passes it.
 async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
+    batches.api.office.shown.wait_until_known().await;
     let mut next = batches.first().await?;
     let body = download::respond(|mut download| async move {
         while let Batch::Read(loaded, rest) = next {
@@ -79,8 +81,8 @@ async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
     Ok((AS_ATTACHMENT, axum::Extension(WorkedThrough), body))
 }
 
-fn line(api: &Api, row: &InboxRow, envelope: Envelope) -> Part {
-    let mut line = serde_json::to_vec(&inbox::entry(api, row, envelope)).expect("it is plain data");
+fn line(api: &Api, row: &InboxRow, envelope: Envelope, claims: &mut EarlierClaims) -> Part {
+    let mut line = serde_json::to_vec(&inbox::entry(api, row, envelope, claims)).expect("it is plain data");
     line.push(b'\n');
     line.into()
 }
@@ -167,7 +169,7 @@ impl Batches {
     }
 
     async fn next(&mut self) -> Result<Batch> {
-        let (api, mut parts) = (self.api.clone(), VecDeque::new());
+        let (api, mut parts, claims) = (self.api.clone(), VecDeque::new(), &mut EarlierClaims::default());
         loop {
             let (count, bytes) = self.fill().await?;
             if count == 0 {
@@ -192,7 +194,7 @@ impl Batches {
                 self.is_vouched_for &= content.is_some();
                 if let Some(Content { envelope, body }) = content {
                     let body_of = Some((row.message.id, body.len() as u32));
-                    parts.extend([line(&api, &row, envelope), Part { bytes: body, body_of }]);
+                    parts.extend([line(&api, &row, envelope, claims), Part { bytes: body, body_of }]);
                 }
             }
             if !parts.is_empty() {
@@ -217,7 +219,7 @@ impl Batches {
         };
         let batch = inbox::load(api, id, 0..len).await?.zip(envelope).map(|(mut start, envelope)| {
             let rest = start.len()..len;
-            start.parts.push_front(line(api, row, envelope));
+            start.parts.push_front(line(api, row, envelope, &mut EarlierClaims::default()));
             Batch::Read(start, Some((id, rest)))
         });
         self.unread.pop_front();

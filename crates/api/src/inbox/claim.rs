@@ -44,7 +44,6 @@ use unanswered::Unanswered;
 const DEFAULT_LIMIT: usize = 100;
 const LARGEST_LIMIT: usize = 10_000;
 const DEFAULT_LEASE: Duration = Duration::from_secs(60);
-const LONGEST_LEASE: Duration = Duration::from_secs(24 * 3600);
 /// How long a worker with nothing else to take leaves a queue to the workers at another member.
 const HEAD_START: Duration = Duration::from_millis(50);
 
@@ -119,7 +118,7 @@ pub async fn claim(
 
 fn lease_of(lease_s: Option<Seconds>) -> Result<Duration> {
     let lease = Some(lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0));
-    let lease = lease.filter(|lease| !lease.is_zero() && *lease <= LONGEST_LEASE);
+    let lease = lease.filter(|lease| !lease.is_zero() && *lease <= Lease::LONGEST);
     lease.ok_or_else(|| Error::bad_request("`lease_s` must be over 0, and at most a day"))
 }
 
@@ -172,7 +171,7 @@ impl<'a> Request<'a> {
         let (mut takes, mut room) = (Vec::new(), self.limit);
         for Free { queue, head, lease } in queues {
             // The log would grant no more, so no more is read.
-            let goes_alone = lease.is_some_and(|lease| head <= lease.lapsed_once_over(self.api.office.incarnation));
+            let goes_alone = lease.is_some_and(|lease| head <= lease.lapsed_once_over());
             if goes_alone && !takes.is_empty() {
                 continue;
             }
@@ -237,9 +236,10 @@ impl<'a> Request<'a> {
         let unread = holdings.iter().map(|it| &it.row).filter(|row| !entries.contains_key(&row.message.id.to_string()));
         entries.extend(inbox::entries(self.api, &Vec::from_iter(unread.cloned())).await?.into_iter().map(by_id));
         let mut answer = Vec::new();
-        for Holding { row: InboxRow { message: Incoming { id, .. }, .. }, attempt, has_lapsed } in holdings {
+        for Holding { row: InboxRow { message: message @ Incoming { id, .. }, .. }, attempt, has_lapsed } in holdings {
             let Some(entry) = entries.remove(&id.to_string()) else { continue };
-            let (claim, redelivered) = (Some(format!("{:016x}", self.claim.id)), entry.redelivered || attempt > 1);
+            let claim = Some(format!("{:016x}", self.claim.id));
+            let redelivered = self.api.office.shown.before_this_start(&message) || attempt > 1;
             answer.push(InboxEntry { attempts: Some(attempt), claim, redelivered, ..entry });
             if has_lapsed {
                 let from = OfficeName::of(&self.api.office.roster(), id.from);

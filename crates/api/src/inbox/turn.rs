@@ -41,7 +41,7 @@ pub struct TurnQuery {
     wait_s: Seconds,
 }
 
-/// Answers with the turn's number on a line, and then with an empty line each second.
+/// Answers with the turn's number on a line, and with no more: a connection whose client leaves bytes unread is closed.
 pub async fn take(api: App, access: Access, Query(query): Query<TurnQuery>) -> Result<impl IntoResponse> {
     access.require_all_channels_to(Way::Read)?;
     let (lines, mut received) = mpsc::channel(1);
@@ -72,7 +72,6 @@ async fn hold(api: &Api, end_of_wait: Instant, lines: &mpsc::Sender<Result<Strin
             // A failover fails a renewal or two, and the lease outlasts that.
             let _ = step(api, number, TurnStep::Renew(LEASE)).await;
             is_held(api, number)?.then_some(()).ok_or_else(lost)?;
-            let _ = lines.try_send(Ok("\n".into()));
         }
         Ok(())
     }
@@ -92,7 +91,7 @@ async fn step(api: &Api, number: u64, step: TurnStep) -> Result<bool> {
 }
 
 fn holder(api: &Api) -> Result<Option<u64>> {
-    let is_running = |lease: &Lease| lease.is_running(api.office.incarnation, leases::now(api));
+    let is_running = |lease: &Lease| lease.is_running_turn(api.office.incarnation, leases::now(api));
     Ok(api.office.reader().lease(&LeaseKey::Turn)?.filter(is_running).map(|lease| lease.claim))
 }
 

@@ -351,7 +351,6 @@ pub async fn accept_where_room(
     provided: Option<Precondition>,
     memory: impl Send + Sync + 'static,
 ) -> Result<(Vec<Admission>, Vec<OfficeId>)> {
-    send::check_can_send(api)?;
     let (memory, mut left_out) = (Arc::new(memory), Vec::new());
     let admissions = loop {
         match api.office.accept(drafts.clone(), staged, provided.clone(), memory.clone()).await? {

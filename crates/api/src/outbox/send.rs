@@ -433,23 +433,12 @@ pub fn check_not_overloaded(api: &Api) -> Result<()> {
     if api.office.would_wait() { Err(crate::http::budget::overloaded()) } else { Ok(()) }
 }
 
-pub fn check_can_send(api: &Api) -> Result<()> {
-    if api.is_revoked() {
-        return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
-    }
-    if api.is_standing_down() {
-        return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));
-    }
-    Ok(())
-}
-
 pub async fn admit(
     api: &Api,
     drafts: Vec<Draft>,
     staged: Option<Staged>,
     memory: impl Send + Sync + 'static,
 ) -> Result<Vec<Admission>> {
-    check_can_send(api)?;
     api.office.accept(drafts, staged, None, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))
 }
 

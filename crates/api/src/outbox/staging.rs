@@ -125,7 +125,6 @@ pub async fn begin(
     life: Duration,
     label: Bytes,
 ) -> Result<()> {
-    super::send::check_can_send(api)?;
     api.office.check_can_accept(drafts).await?;
     let command = Command::BeginUpload {
         id,

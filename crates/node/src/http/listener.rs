@@ -9,11 +9,13 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use socket2::{SockRef, TcpKeepalive};
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream, UnixListener};
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
@@ -23,19 +25,22 @@ const LONGEST_HEAD: usize = 32 << 10;
 const CONNECTION_BUFFER: usize = 128 << 10;
 const IDLE_CONNECTION: Duration = Duration::from_secs(600);
 const LINGER: Duration = Duration::from_secs(10);
+/// A client that has vanished must not keep the turn to read the inbox, whose answer is silent.
+const PROBES: TcpKeepalive = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
+const PROBE_EVERY: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
 pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     let socket = if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    tune(&socket2::SockRef::from(&socket), address)?;
+    tune(&SockRef::from(&socket), address)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
 
 /// The same for one that is open already.
 pub fn adopt(listener: &std::net::TcpListener) -> std::io::Result<TcpListener> {
-    tune(&socket2::SockRef::from(listener), listener.local_addr()?)?;
+    tune(&SockRef::from(listener), listener.local_addr()?)?;
     listener.set_nonblocking(true)?;
     TcpListener::from_std(listener.try_clone()?)
 }
@@ -47,6 +52,7 @@ fn tune(socket: &socket2::Socket, address: SocketAddr) -> std::io::Result<()> {
         // Loopback has no congestion to control. A sandbox that refuses the choice costs only that wait.
         let _ = socket.set_tcp_congestion(b"reno");
     }
+    socket.set_tcp_keepalive(&PROBES)?;
     socket.set_tcp_user_timeout(Some(LONGEST_UNREAD))
 }
 
@@ -63,7 +69,11 @@ pub async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Rou
 pub async fn accept_local(listener: UnixListener, router: Router, connections: Connections) {
     let nowhere = SocketAddr::from(([0; 4], 0));
     let next = || async { Ok(([nowhere; 2], (listener.accept().await?.0, router.clone()))) };
-    let serve = |(stream, router), connection: Connection| async move {
+    let serve = |(stream, router): (UnixStream, _), connection: Connection| async move {
+        let speaks = stream.async_io(Interest::READABLE, || SockRef::from(&stream).peek(&mut [MaybeUninit::uninit()]));
+        if timeout(IDLE_CONNECTION, speaks).await.is_err() {
+            return;
+        }
         let mut stream = TimeoutStream::new(stream);
         stream.set_write_timeout(Some(LONGEST_UNREAD));
         connection.belongs_to(Holder::Stranger);
@@ -72,7 +82,7 @@ pub async fn accept_local(listener: UnixListener, router: Router, connections: C
             stream.as_mut().set_write_timeout_pinned(Some(limit));
             Ok(())
         });
-        serve(stream, router, &connection, patience).await
+        Box::pin(serve(stream, router, &connection, patience)).await
     };
     accept_each(next, serve, connections).await
 }
@@ -108,12 +118,13 @@ async fn accept_each<
 }
 
 async fn serve_once_it_speaks(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, connection: Connection) {
-    if timeout(IDLE_CONNECTION, stream.readable()).await.is_err() {
+    // Tokio takes a new connection to be readable, so only a byte shows that it is.
+    if timeout(IDLE_CONNECTION, stream.peek(&mut [0])).await.is_err() {
         return;
     }
     connection.belongs_to(Holder::Stranger);
     let patience = Patience::default();
-    let stream = patience.govern(stream, |it, limit| socket2::SockRef::from(&*it).set_tcp_user_timeout(Some(limit)));
+    let stream = patience.govern(stream, |it, limit| SockRef::from(&*it).set_tcp_user_timeout(Some(limit)));
     // Boxed, so that a silent connection takes no memory for it.
     match tls {
         None => Box::pin(serve(stream, router, &connection, patience)).await,
@@ -168,6 +179,6 @@ mod tests {
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (served, _) = listener.accept().await.unwrap();
-        assert!(socket2::SockRef::from(&served).tcp_congestion().unwrap().starts_with(b"reno"));
+        assert!(SockRef::from(&served).tcp_congestion().unwrap().starts_with(b"reno"));
     }
 }

@@ -246,9 +246,11 @@ fn a_worker_from_before_a_restart_does_not_release_the_next_workers() {
     let (sender, mut recipient) = (network.office(0), network.office(1));
     sender.send("office-1", b"");
     recipient.await_inbox(1);
-    let before = claim(&recipient, "lease_s=600");
+    let before = claim(&recipient, "lease_s=1");
     recipient.restart();
-    let after = claim(&recipient, "lease_s=600");
+    let after = claim(&recipient, "lease_s=600&wait_s=90");
+    recipient.restart();
+    assert!(after.len() == 1 && claim(&recipient, "").is_empty(), "a lease outlasts a restart");
     for with_id in [true, false] {
         release(&recipient, &before, with_id);
         assert!(claim(&recipient, "").is_empty());
@@ -312,8 +314,12 @@ fn a_try_that_comes_after_its_claim_is_over_takes_nothing_and_attempts_outlast_a
     assert_eq!(under(&recipient, "done"), sent[..1]);
     recipient.delete(&format!("/v1/inbox/{}", sent[0])).bytes(204);
     assert!(under(&recipient, "early").is_empty() && under(&recipient, "done").is_empty());
-    assert_eq!(claim(&recipient, "")[0]["attempts"], 1);
+    assert_eq!(claim(&recipient, "lease_s=1")[0]["attempts"], 1);
     recipient.restart();
-    assert_eq!(claim(&recipient, "lease_s=0.000001")[0]["attempts"], 2, "a lease may lapse in its own commit");
+    assert_eq!(
+        claim(&recipient, "lease_s=0.000001&wait_s=90")[0]["attempts"],
+        2,
+        "a lease may lapse in its own commit"
+    );
     recipient.post("/v1/inbox/release?claim=mine", &[], br#"{"ids": []}"#).error(400, "bad_request");
 }

@@ -188,7 +188,7 @@ impl Office {
 
     /// New mail should wait a moment, for the relays to show any twin, or to hold the epoch of a new or restored store.
     pub fn awaits_epoch(&self) -> bool {
-        self.relays_awaited_until().is_some()
+        self.relays_awaited_until().is_some() && !self.is_standing_down()
     }
 
     pub(super) fn relays_awaited_until(&self) -> Option<Time> {

@@ -30,6 +30,11 @@ impl Office {
         self.links.lacks_witnesses()
     }
 
+    /// It may have run since its store's last start, on another copy of the store.
+    pub fn may_have_missed_a_start(&self) -> bool {
+        self.links.may_meet_twin() || self.lacks_witnesses() || self.links.has_missed_a_start()
+    }
+
     pub(super) fn tell_relays(&mut self, raise: impl FnMut(&mut StartRank)) {
         self.witnesses.is_quiet = false;
         self.links.on_progress(raise);

@@ -2,7 +2,7 @@
 //!
 //! A proposer only searches for queues, so a stale view can cost it a try, and never gives two claims one queue.
 
-use super::leases::count_attempt;
+use super::leases::{count_attempt, is_ahead};
 use super::{Change, Context, InboxQueue, Incoming, Lease, LeaseKey, Tables};
 use crate::{Incarnation, MessageId, Time};
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ pub struct Decision {
 
 impl Decision {
     pub fn stands(&self, living: Incarnation, now: Time) -> bool {
-        self.incarnation == living && now < self.until
+        is_ahead(self.until, self.incarnation == living, now)
     }
 }
 
@@ -116,7 +116,7 @@ fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<
         if is_held && !is_planted(Bug::HeldQueueGranted) {
             continue;
         }
-        let lapsed_through = earlier.as_ref().map_or(0, |lease| lease.lapsed_once_over(context.incarnation));
+        let lapsed_through = earlier.as_ref().map_or(0, Lease::lapsed_once_over);
         // It may be what killed a worker, and must not take other mail down with it again.
         let goes_alone = head <= lapsed_through;
         if goes_alone && !granted.is_empty() {
@@ -159,8 +159,8 @@ pub fn end<T: Tables>(tables: &mut T, context: &Context, ends: &[LeaseEnd]) -> R
         else {
             continue;
         };
-        // A worker whose lease has lapsed, or ended with a restart, must not end the next worker's.
-        let had_no_late_worker = message.order > lease.lapsed_through && message.stored_by == context.incarnation;
+        // A worker whose lease has lapsed, or was lost in a restore, must not end the next worker's.
+        let had_no_late_worker = message.order > lease.lapsed_through && message.stored_by == lease.incarnation;
         let is_callers = (holder.is_none() || *holder == lease.holder)
             && claim.map_or(had_no_late_worker, |claim| claim == lease.claim);
         if is_callers && lease.holds(message.order, context.incarnation, context.now) {

@@ -24,7 +24,7 @@ pub enum LeaseKey {
 pub struct Lease {
     /// The id of the claim that took it, or the number of the turn.
     pub claim: u64,
-    /// The lease ends with this incarnation.
+    /// The one that granted it.
     pub incarnation: Incarnation,
     /// In running time. `None` once it has been released with no delay.
     pub until: Option<Time>,
@@ -43,13 +43,20 @@ pub struct Lease {
 impl Lease {
     /// The `claim` of one that was released with a delay. It keeps its mail from every worker until it runs out.
     pub const DELAY: u64 = u64::MAX;
+    pub const LONGEST: Time = Time::from_secs(24 * 3600);
 
     pub fn is_released(&self) -> bool {
         self.until.is_none() || self.claim == Self::DELAY
     }
 
+    /// It outlasts a restart, as its worker may.
     pub fn is_running(&self, living: Incarnation, now: Time) -> bool {
-        self.incarnation == living && self.until.is_some_and(|until| now < until)
+        self.until.is_some_and(|until| is_ahead(until, self.incarnation == living, now))
+    }
+
+    /// A turn ends with its connection, and so with a restart.
+    pub fn is_running_turn(&self, living: Incarnation, now: Time) -> bool {
+        self.incarnation == living && self.is_running(living, now)
     }
 
     /// Whether it holds the message of this order in its queue.
@@ -57,15 +64,19 @@ impl Lease {
         order <= self.last && self.is_running(living, now)
     }
 
-    /// The next lease's `lapsed_through`. One that was released, or ended with its office, has not lapsed.
-    pub fn lapsed_once_over(&self, living: Incarnation) -> u64 {
-        let has_run_out = !self.is_released() && self.incarnation == living;
-        self.lapsed_through.max(if has_run_out { self.last } else { 0 })
+    /// The next lease's `lapsed_through`. One that was released has not lapsed.
+    pub fn lapsed_once_over(&self) -> u64 {
+        self.lapsed_through.max(if self.is_released() { 0 } else { self.last })
     }
 
     pub fn attempts_of(&self, order: u64) -> u32 {
         attempts_of(&self.attempts, order)
     }
+}
+
+/// Running time goes on from one incarnation to the next, unless a repair has lost it. That must not hold mail for months.
+pub(super) fn is_ahead(until: Time, is_of_living: bool, now: Time) -> bool {
+    now < until && (is_of_living || until <= now + 2 * Lease::LONGEST)
 }
 
 fn attempts_of(attempts: &[(u64, u32)], order: u64) -> u32 {
@@ -93,7 +104,7 @@ pub fn turn<T: Tables>(tables: &mut T, context: &Context, number: u64, step: Tur
     let (stored, incarnation) = (tables.lease(&LeaseKey::Turn)?, context.incarnation);
     let is_own = stored.as_ref().is_some_and(|lease| lease.claim == number);
     let until = match step {
-        TurnStep::Take(time) if is_own || stored.is_none_or(|it| !it.is_running(incarnation, context.now)) => {
+        TurnStep::Take(time) if is_own || stored.is_none_or(|it| !it.is_running_turn(incarnation, context.now)) => {
             Some(time)
         }
         TurnStep::Renew(time) if is_own => Some(time),

@@ -1,9 +1,9 @@
-//! Reads leases, and the keys of claims.
+//! Reads what says who may have had mail: leases, the keys of claims, and earlier starts.
 
 use super::rows::{Record, RecordKey};
 use crate::database::Database;
 use crate::{Reader, Result};
-use splitmesh_protocol::store::{DecidedClaims, Decision, Lease, LeaseKey};
+use splitmesh_protocol::store::{DecidedClaims, Decision, Lease, LeaseKey, Start};
 
 impl Database {
     pub(crate) fn lease(&self, key: &LeaseKey) -> Result<Option<Lease>> {
@@ -20,6 +20,12 @@ impl Database {
 }
 
 impl Reader {
+    /// Any but the latest, which the header has.
+    pub fn earlier_start(&self, number: u64) -> Result<Option<Start>> {
+        let Some(Record::Start(start)) = self.db.record(RecordKey::Start(number))? else { return Ok(None) };
+        Ok(Some(start))
+    }
+
     /// It may no longer stand, unless that claim has just been applied.
     pub fn decision(&self, claim: u64) -> Result<Option<Decision>> {
         Ok(self.db.decided_claims(DecidedClaims::row_of(claim))?.of(claim).cloned())

@@ -1,4 +1,4 @@
-//! The inbox's queues in memory: which are ready to be claimed, oldest first, and which are held and until when.
+//! The inbox's queues in memory: which are ready to be claimed and in what order, and which are held and until when.
 
 use crate::http::params::Channel;
 use crate::inbox::Selection;
@@ -14,11 +14,13 @@ const DELETED_AT_ONCE: usize = 256;
 pub struct Queues {
     incarnation: Incarnation,
     now: Time,
+    /// The order of the latest message that it has heard of.
+    latest: u64,
     all: BTreeMap<InboxQueue, State>,
     /// The rest is derived from `all`, and names a queue by the order of its head.
     heads: BTreeMap<u64, InboxQueue>,
-    ready: BTreeMap<u64, Ready>,
-    ready_by_channel: BTreeMap<(Channel, u64), Ready>,
+    ready: BTreeMap<Place, Ready>,
+    ready_by_channel: BTreeMap<(Channel, Place), Ready>,
     held_until: BTreeSet<(Time, u64)>,
     /// How many queues each scoped token holds.
     holders: BTreeMap<String, usize>,
@@ -32,6 +34,17 @@ struct State {
     lease: Option<Lease>,
     /// The claims for it that this member has under way.
     reservations: u32,
+    /// From when it is first ready with this head and lease.
+    place: Option<Place>,
+}
+
+/// Where a queue stands in line: at its head, or after a delay, behind all mail that is waiting by then. Otherwise two
+/// messages that each fail slowly would take turns for ever.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    order: u64,
+    delayed_until: Option<Time>,
+    head: u64,
 }
 
 /// All that it takes to pass a queue over, so that doing so costs no lookup.
@@ -51,8 +64,8 @@ pub struct Free<'a> {
 
 impl Queues {
     pub fn new(incarnation: Incarnation) -> Self {
-        let (now, all, heads, ready, ready_by_channel, held_until, holders, finished) = Default::default();
-        Self { incarnation, now, all, heads, ready, ready_by_channel, held_until, holders, finished }
+        let (now, latest, all, heads, ready, ready_by_channel, held_until, holders, finished) = Default::default();
+        Self { incarnation, now, latest, all, heads, ready, ready_by_channel, held_until, holders, finished }
     }
 
     /// Ends the leases that have run out by `now`.
@@ -87,7 +100,7 @@ impl Queues {
         self.all.get(queue)?.lease.as_ref()
     }
 
-    /// Oldest first. It looks only at the queues of the one sender or channel that `selection` may name.
+    /// By their places. It looks only at the queues of the one sender or channel that `selection` may name.
     pub fn ready<'a>(
         &'a self,
         selection: &'a Selection,
@@ -96,11 +109,12 @@ impl Queues {
         let ready: Box<dyn Iterator<Item = &Ready>> = match (selection.from, selection.channels.as_deref()) {
             (Some(from), _) => {
                 let queues = self.all.range(InboxQueue { from, channel: None }..).take_while(|(it, _)| it.from == from);
-                let heads: BTreeSet<_> = queues.filter_map(|(_, state)| state.head).collect();
-                Box::new(heads.into_iter().filter_map(|head| self.ready.get(&head)))
+                let places: BTreeSet<_> = queues.filter_map(|(_, state)| state.place).collect();
+                Box::new(places.into_iter().filter_map(|place| self.ready.get(&place)))
             }
             (None, Some([channel])) => {
-                Box::new(self.ready_by_channel.range((channel.clone(), 0)..=(channel.clone(), u64::MAX)).map(|it| it.1))
+                let from_its_first = self.ready_by_channel.range((channel.clone(), Place::default())..);
+                Box::new(from_its_first.take_while(move |((of, _), _)| of == channel).map(|it| it.1))
             }
             (None, _) => Box::new(self.ready.values()),
         };
@@ -111,17 +125,19 @@ impl Queues {
     }
 
     pub fn add_message(&mut self, queue: &InboxQueue, order: u64) {
+        self.latest = self.latest.max(order);
         if self.all.get(queue).is_none_or(|state| state.head.is_none()) {
             self.set_head(queue, Some(order));
         }
     }
 
     pub fn set_head(&mut self, queue: &InboxQueue, head: Option<u64>) {
-        self.change(queue, |state| state.head = head);
+        self.latest = self.latest.max(head.unwrap_or(0));
+        self.change(queue, |state| (state.place, state.head) = (state.place.filter(|_| state.head == head), head));
     }
 
     pub fn set_lease(&mut self, queue: &InboxQueue, lease: Option<Lease>) {
-        self.change(queue, |state| state.lease = lease);
+        self.change(queue, |state| (state.place, state.lease) = (state.place.filter(|_| state.lease == lease), lease));
     }
 
     pub fn reserve(&mut self, queue: &InboxQueue) {
@@ -131,11 +147,11 @@ impl Queues {
     /// Says whether the queue is now ready.
     pub fn unreserve(&mut self, queue: &InboxQueue) -> bool {
         self.change(queue, |state| state.reservations -= 1);
-        self.all.get(queue).and_then(|state| state.head).is_some_and(|head| self.ready.contains_key(&head))
+        self.all.get(queue).and_then(|state| state.place).is_some_and(|place| self.ready.contains_key(&place))
     }
 
     pub fn replace(&mut self, heads: Vec<(InboxQueue, u64)>, leases: Vec<(InboxQueue, Lease)>) {
-        let blank = Self { now: self.now, ..Self::new(self.incarnation) };
+        let blank = Self { now: self.now, latest: self.latest, ..Self::new(self.incarnation) };
         for (queue, old) in std::mem::replace(self, blank).all {
             self.change(&queue, |state| state.reservations = old.reservations);
         }
@@ -155,7 +171,7 @@ impl Queues {
         let (queue, mut state) = self.all.remove_entry(queue).unwrap_or_else(|| (queue.clone(), State::default()));
         let ready_since = self.unfile(&queue, &state);
         change(&mut state);
-        self.file(&queue, &state, ready_since.unwrap_or(self.now));
+        self.file(&queue, &mut state, ready_since.unwrap_or(self.now));
         if state.head.is_some() || state.lease.is_some() || state.reservations > 0 {
             self.all.insert(queue, state);
         }
@@ -171,11 +187,11 @@ impl Queues {
         {
             self.holders.extend((count > 1).then(|| (holder, count - 1)));
         }
-        self.ready.remove(&head)?;
-        self.ready_by_channel.remove(&(queue.channel.clone(), head)).map(|ready| ready.since)
+        self.ready.remove(&state.place?)?;
+        self.ready_by_channel.remove(&(queue.channel.clone(), state.place?)).map(|ready| ready.since)
     }
 
-    fn file(&mut self, queue: &InboxQueue, state: &State, ready_since: Time) {
+    fn file(&mut self, queue: &InboxQueue, state: &mut State, ready_since: Time) {
         let Some(head) = state.head else { return self.finished.extend(state.lease.as_ref().map(|_| queue.clone())) };
         self.heads.insert(head, queue.clone());
         let holding = state.lease.as_ref().filter(|lease| lease.holds(head, self.incarnation, self.now));
@@ -184,8 +200,11 @@ impl Queues {
             holder.iter().for_each(|holder| *self.holders.entry(holder.clone()).or_default() += 1);
         } else if state.reservations == 0 {
             let ready = Ready { head, from: queue.from, since: ready_since };
-            self.ready.insert(head, ready);
-            self.ready_by_channel.insert((queue.channel.clone(), head), ready);
+            let delay = state.lease.as_ref().filter(|lease| lease.claim == Lease::DELAY && head <= lease.last);
+            let (order, delayed_until) = delay.map_or((head, None), |delay| (self.latest, delay.until));
+            let place = *state.place.get_or_insert(Place { order, delayed_until, head });
+            self.ready.insert(place, ready);
+            self.ready_by_channel.insert((queue.channel.clone(), place), ready);
         }
     }
 }
@@ -193,6 +212,23 @@ impl Queues {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn queues_that_fail_slowly_each_have_their_turn() {
+        let mut queues = Queues::new(Incarnation(1));
+        let queue = |head: u64| InboxQueue { from: OfficeId(head as u32), channel: None };
+        (1..=4).for_each(|head| queues.add_message(&queue(head), head));
+        let tries = Vec::from_iter((0..12).map(|minute| {
+            queues.advance(Time::from_secs(60 * minute));
+            let last = queues.ready.values().next().unwrap().head;
+            let (claim, incarnation, until) = (Lease::DELAY, Incarnation(1), Some(Time::from_secs(60 * minute + 61)));
+            let (holder, member, lapsed_through, attempts) = Default::default();
+            let delay = Lease { claim, incarnation, until, holder, member, last, lapsed_through, attempts };
+            queues.set_lease(&queue(last), Some(delay));
+            last
+        }));
+        assert_eq!(tries, [1, 2, 3, 4].repeat(3));
+    }
 
     #[test]
     fn finished_leases_are_deleted_only_past_their_limit() {

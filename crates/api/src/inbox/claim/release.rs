@@ -9,7 +9,7 @@ use crate::{Api, App};
 use axum::body::Body;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use splitmesh_protocol::store::{Command, InboxQueue, LeaseEnd};
+use splitmesh_protocol::store::{Command, InboxQueue, Lease, LeaseEnd};
 use splitmesh_store::InboxRow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub struct ReleaseQuery {
 /// Ends the caller's lease on each of the messages, if it has one. Its other messages are free again too.
 pub async fn release(api: App, access: Access, Query(query): Query<ReleaseQuery>, body: Body) -> Result<StatusCode> {
     let (claim, Seconds(delay)) = (query.claim.as_deref().map(super::parse_id).transpose()?, query.delay_s);
-    if delay > super::LONGEST_LEASE {
+    if delay > Lease::LONGEST {
         return Err(Error::bad_request("`delay_s` is at most a day"));
     }
     let mut first_named = BTreeMap::new();

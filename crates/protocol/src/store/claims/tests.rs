@@ -76,8 +76,32 @@ fn a_key_is_decided_once_also_if_it_came_to_nothing_or_its_mail_is_gone() {
     assert_eq!([office.claim(10, &[2]), office.claim(10, &[3])], [0, 1], "a lost race decides nothing");
     office.context.now += LEASE;
     assert_eq!(office.claim(7, &[2]), 1);
+}
+
+#[test]
+fn leases_delays_and_keys_outlast_a_restart_but_not_the_loss_of_the_clock() {
+    let mut office = Office::new();
+    office.context.now = 100 * Lease::LONGEST;
+    (1..=3).for_each(|sender| office.deliver(sender));
+    assert_eq!([office.claim(7, &[1]), office.claim(8, &[2])], [1, 1]);
+    let message = office.mail_from(2)[0].id;
+    office.apply(Command::EndLeases(vec![LeaseEnd {
+        queue: queue(2),
+        message,
+        claim: None,
+        holder: None,
+        delay: LEASE,
+    }]));
+
     office.context.incarnation = Incarnation(2);
-    assert_eq!(office.claim(7, &[2]), 1);
+    assert_eq!([office.claim(9, &[1, 2]), office.claim(7, &[3])], [0, 0]);
+    let extension = Extension { claim: 7, queues: vec![queue(1)], lease: 2 * LEASE };
+    assert_eq!(office.apply(Command::ExtendLeases(extension)).len(), 1);
+    office.context.now += LEASE;
+    assert_eq!([office.claim(10, &[1]), office.claim(11, &[2])], [0, 1]);
+
+    (office.context.incarnation, office.context.now) = (Incarnation(3), Time::ZERO);
+    assert_eq!(office.claim(12, &[1]), 1);
 }
 
 #[test]
@@ -177,6 +201,7 @@ fn however_stale_the_proposals_no_queue_is_held_twice_and_every_attempt_counts()
             _ => {}
         }
         office.context.now += Time::from_secs(1);
+        office.context.incarnation.0 += u64::from(draw[4] % 64 == 0);
     }
     assert!(grants > 500 && lone_grants > 50, "{grants} {lone_grants}");
 }

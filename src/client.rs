@@ -27,6 +27,8 @@ use ureq::{Agent, Body, RequestBuilder, SendBody};
 const BASE: &str = "http://127.0.0.1";
 /// The longest that the office is asked to hold one request.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// For the request that is under way when a wait ends.
+const LAST_ANSWER: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args, Default)]
 pub struct OfficeDir {
@@ -72,8 +74,11 @@ pub struct InboxPlace<'a> {
     pub channel: Option<&'a str>,
 }
 
+#[derive(Clone)]
 pub struct Client {
     agent: Agent,
+    /// No `GET` lasts beyond this.
+    end: Option<Instant>,
     pub dir: PathBuf,
     pub token: String,
 }
@@ -106,7 +111,13 @@ impl Client {
             .timeout_per_write(Some(4 * LONGEST_WAIT))
             .timeout_recv_response(Some(4 * LONGEST_WAIT));
         let agent = Agent::with_parts(config.build(), FolderConnector(folder), DefaultResolver::default());
-        Ok(Self { agent, dir: dir.to_owned(), token })
+        Ok(Self { agent, end: None, dir: dir.to_owned(), token })
+    }
+
+    /// For a wait that must end after `timeout`, also if the office hangs.
+    pub fn for_at_most(&self, timeout: Option<Duration>) -> Self {
+        let end = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_add(LAST_ANSWER)));
+        Self { end, ..self.clone() }
     }
 
     /// Hands a message over, and returns the answer once it is durable.
@@ -265,7 +276,9 @@ impl Client {
     }
 
     pub fn stream(&self, path: &str, query: &[(&str, &str)]) -> Result<impl Read + use<>> {
-        self.answer(self.authorised(self.agent.get(self.url_of(path))).query_pairs(query.iter().copied()).call())
+        let request = self.authorised(self.agent.get(self.url_of(path))).query_pairs(query.iter().copied());
+        let left = self.end.map(|end| end.saturating_duration_since(Instant::now()));
+        self.answer(request.config().timeout_global(left.map(|left| left.min(4 * LONGEST_WAIT))).build().call())
     }
 
     fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

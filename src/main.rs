@@ -35,6 +35,7 @@ use inspect::{audit, doctor, fleet, plan, status};
 use local::{demo, up};
 use mail::{folder, recv, send};
 use manage::{backup, member, page, repair, token};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use std::process::ExitCode;
 
 #[derive(Parser)]
@@ -100,6 +101,9 @@ enum Command {
 
 impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
+        if !matches!(self, Self::Demo | Self::Up(_) | Self::Office(_) | Self::Relay(_) | Self::Guard(_)) {
+            end_on_signals()?;
+        }
         match self {
             Self::Demo => demo::run(),
             Self::Up(args) => up::run(args),
@@ -129,6 +133,14 @@ impl Command {
 
 fn main() -> ExitCode {
     forbid_core_dumps().and_then(|()| Cli::parse().command.run()).unwrap_or_else(|error| exit::report(&error))
+}
+
+/// The first process of a container gets only the signals that it handles.
+fn end_on_signals() -> std::io::Result<()> {
+    for signal in [SIGINT, SIGTERM].into_iter().filter(|_| rustix::process::getpid().is_init()) {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, std::sync::Arc::new(true.into()))?;
+    }
+    Ok(())
 }
 
 /// One would hold keys and mail. A limit on their size does not bind a helper such as systemd-coredump.

@@ -155,7 +155,7 @@ fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce
     }
     let (started, progress) = (Instant::now(), progress());
     let is_late = || args.timeout.is_some_and(|timeout| started.elapsed() >= timeout);
-    let message = wait(client, &receipt.id, is_late, &progress)?;
+    let message = wait(&client.for_at_most(args.timeout), &receipt.id, is_late, &progress)?;
     drop(progress);
     let Some(message) = message else { return unanswered(receipt, args) };
     if args.json {

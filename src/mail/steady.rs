@@ -20,7 +20,7 @@ pub struct SteadyFile {
     pub version: Version,
     start: u64,
     pub size: u64,
-    digest: blake3::Hash,
+    pub digest: blake3::Hash,
 }
 
 impl SteadyFile {

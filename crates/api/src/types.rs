@@ -100,7 +100,7 @@ impl Message {
 
     /// It was delivered, and is gone unread with no copy left.
     pub fn is_lost(&self) -> bool {
-        self.state == State::Delivered && self.reason.as_deref() == Some("lost_by_recipient")
+        is_lost(self.state, self.reason.as_deref())
     }
 
     pub fn has_failed(&self) -> bool {
@@ -159,6 +159,16 @@ pub struct BulletinRecipient {
     pub state: State,
     pub reason: Option<String>,
     pub maybe_delivered: bool,
+}
+
+impl BulletinRecipient {
+    pub fn is_lost(&self) -> bool {
+        is_lost(self.state, self.reason.as_deref())
+    }
+}
+
+fn is_lost(state: State, reason: Option<&str>) -> bool {
+    state == State::Delivered && reason == Some("lost_by_recipient")
 }
 
 /// A message that has been delivered here, and not collected.

@@ -34,6 +34,7 @@ pub struct Folder {
 #[must_use]
 pub struct Lock {
     _folder: File,
+    _data: Option<File>,
 }
 
 impl Folder {
@@ -198,13 +199,18 @@ impl Folder {
 
     /// Locks the directory itself, which needs no free space and leaves no file to delete by mistake.
     pub fn lock(&self) -> Result<Lock> {
-        let name = self.path.display();
-        let folder = File::open(&self.path).with_context(|| format!("cannot open the node's folder {name}"))?;
-        match folder.try_lock() {
-            Ok(()) => Ok(Lock { _folder: folder }),
-            Err(TryLockError::WouldBlock) => bail!("a node is already running on {name}; stop it first"),
-            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
-        }
+        let lock = |path: &Path| {
+            let name = path.display();
+            let folder = File::open(path).with_context(|| format!("cannot open the node's folder {name}"))?;
+            match folder.try_lock() {
+                Ok(()) => Ok(folder),
+                Err(TryLockError::WouldBlock) => bail!("a node is already running on {name}; stop it first"),
+                Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
+            }
+        };
+        // It may be a volume, which another copy of the folder has too.
+        let data = self.data_path();
+        Ok(Lock { _folder: lock(&self.path)?, _data: data.is_dir().then(|| lock(&data)).transpose()? })
     }
 
     /// For a node's start. One that has just been killed holds the lock until its last sync is over.

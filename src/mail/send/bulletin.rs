@@ -17,7 +17,7 @@ pub fn send(client: &Client, draft: &Draft, args: &Args) -> Result<ExitCode> {
         let (offices, names) = (count(receipt.left_out.len(), "office"), plain(&receipt.left_out.join(", ")));
         remark!("splitmesh: not sent to {offices}, for which the outbox holds all that it may: {names}");
     }
-    let code = if args.wait { wait(client, &receipt, args)? } else { ExitCode::SUCCESS };
+    let code = if args.wait { wait(&client.for_at_most(args.timeout), &receipt, args)? } else { ExitCode::SUCCESS };
     Ok(if receipt.left_out.is_empty() { code } else { exit::MESSAGE_FAILED.into() })
 }
 
@@ -47,9 +47,10 @@ fn wait(client: &Client, receipt: &BulletinReceipt, args: &Args) -> Result<ExitC
     if args.json {
         output::json(&report)?;
     }
-    let code = match (undecided(&report), report.counts.get(&State::Failed)) {
-        (0, None) => return Ok(ExitCode::SUCCESS),
-        (0, Some(_)) => exit::MESSAGE_FAILED,
+    let code = match (undecided(&report), report.recipients.iter().any(|it| it.state == State::Failed || it.is_lost()))
+    {
+        (0, false) => return Ok(ExitCode::SUCCESS),
+        (0, true) => exit::MESSAGE_FAILED,
         _ => exit::NOTHING_YET,
     };
     remark!("splitmesh: {}", describe::bulletin(&report));

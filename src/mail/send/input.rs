@@ -30,6 +30,10 @@ impl LargeFile {
         if let Origin::Regular(file) = &self.origin { Some(&file.version) } else { None }
     }
 
+    pub fn digest(&self) -> Option<blake3::Hash> {
+        if let Origin::Regular(file) = &self.origin { Some(file.digest) } else { None }
+    }
+
     /// From the start.
     pub fn bytes(&mut self) -> io::Result<Box<dyn Read + '_>> {
         Ok(match &self.origin {

@@ -4,7 +4,7 @@ use super::input::LargeFile;
 use super::old_pieces;
 use crate::client::{self, Client, Draft};
 use crate::output;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use splitmesh_api::{Code, Message, Receipt, State};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 /// Long enough for the office to restart.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(250);
+const SHORTEST_LIFE_OF_KEY: Duration = Duration::from_secs(24 * 3600);
 
-/// Keeps the key of a file that was given none, until its command has succeeded.
+/// Keeps the key of a file that was given none, and then its id, until its command has succeeded.
 pub struct Note(Option<PathBuf>);
 
 impl Note {
@@ -27,21 +28,21 @@ impl Note {
         }))
     }
 
-    fn recall(&self) -> Result<Option<String>> {
-        let read = |path: &Path| match std::fs::read_to_string(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            key => key.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    fn recall(&self) -> Result<Option<EarlierTry>> {
+        let Some(path) = &self.0 else { return Ok(None) };
+        let text = match std::fs::read_to_string(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        self.0.as_deref().map_or(Ok(None), read)
+        let (mut lines, age) = (text.lines().map(str::to_owned), path.metadata()?.modified()?.elapsed());
+        let (key, id, digest) = (lines.next().unwrap_or_default(), lines.next(), lines.next());
+        Ok(Some(EarlierTry { key, accepted: id.zip(digest), age: age.unwrap_or_else(|ahead| ahead.duration()) }))
     }
 
-    fn record_new_key(&self) -> Result<String> {
-        let key = format!("send:{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?);
-        if let Some(path) = &self.0 {
-            splitmesh_durable::replace(path, splitmesh_durable::Access::Private, key.as_bytes())
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        Ok(key)
+    fn record(&self, lines: &[&str]) -> Result<()> {
+        let Some(path) = &self.0 else { return Ok(()) };
+        splitmesh_durable::replace(path, splitmesh_durable::Access::Private, lines.join("\n").as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// After this, the same command sends the file anew.
@@ -59,16 +60,60 @@ pub fn hand_over(client: &Client, draft: &Draft, file: &mut LargeFile, note: &No
     if let Some(key) = draft.key {
         return old_pieces::sent_earlier(client, draft, key, file)?.map_or_else(|| upload(client, draft, file), Ok);
     }
-    if let Some(key) = note.recall()?
-        && !client.sent_under(&key)?.as_ref().is_some_and(is_certainly_lacking)
-    {
-        match upload(client, &Draft { key: Some(&key), ..*draft }, file) {
-            // Other bytes, in a file whose size and time are as they were.
-            Err(error) if client::code_of(&error) == Some(Code::IdempotencyConflict) => {}
-            outcome => return outcome,
+    let digest = file.digest().map(|digest| digest.to_string()).unwrap_or_default();
+    // Keyed, so that the note confirms no guess at the bytes.
+    let digest =
+        hex::encode(blake3::derive_key("splitmesh sent bytes", format!("{} {digest}", client.token).as_bytes()));
+    let mut send_under = |key: &str| {
+        // Without the id, the next try can only ask.
+        upload(client, &Draft { key: Some(key), ..*draft }, file)
+            .inspect(|sent| _ = note.record(&[key, &sent.id, &digest]))
+    };
+    if let Some(earlier) = note.recall()? {
+        let sent = client.sent_under(&earlier.key)?;
+        if sent.is_none()
+            && let Some(receipt) = earlier.without_its_key(client, &digest)?
+        {
+            return Ok(receipt);
+        }
+        if sent.map_or(earlier.accepted.is_none(), |sent| !is_certainly_lacking(&sent)) {
+            match send_under(&earlier.key) {
+                // Other bytes, in a file whose size and time are as they were.
+                Err(error) if client::code_of(&error) == Some(Code::IdempotencyConflict) => {}
+                outcome => return outcome,
+            }
         }
     }
-    upload(client, &Draft { key: Some(&note.record_new_key()?), ..*draft }, file)
+    let key = format!("send:{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?);
+    note.record(&[&key])?;
+    send_under(&key)
+}
+
+struct EarlierTry {
+    key: String,
+    /// Its message's id, and a digest of the bytes.
+    accepted: Option<(String, String)>,
+    age: Duration,
+}
+
+impl EarlierTry {
+    /// For one whose key is not in force, since it has lapsed or was never used. `None` if the file is to be sent.
+    fn without_its_key(&self, client: &Client, digest: &str) -> Result<Option<Receipt>> {
+        match &self.accepted {
+            None if self.age < SHORTEST_LIFE_OF_KEY => return Ok(None),
+            None => {}
+            Some((_, sent)) if sent != digest => return Ok(None),
+            Some((id, _)) => match client.message(id, Duration::ZERO) {
+                Err(error) if client::code_of(&error) == Some(Code::UnknownMessage) => {}
+                Ok(message) if is_certainly_lacking(&message) => return Ok(None),
+                message => return message.map(|Message { id, state, .. }| Some(Receipt { id, state })),
+            },
+        }
+        bail!(
+            "the same command may have sent this file over a day ago, and the office can no longer tell. Ask its \
+             recipient. If it has not come, send it under a new --key"
+        )
+    }
 }
 
 fn is_certainly_lacking(message: &Message) -> bool {

@@ -4,6 +4,7 @@
 """
 
 import random
+import shutil
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
@@ -45,6 +46,7 @@ def test():
         net.signal_relays(SIGCONT)
         if copy:
             roll_back(b, copy)
+            shutil.rmtree(copy)
         if fault == "reboot":
             note.unlink()
         b.start()

@@ -1,4 +1,3 @@
-# Expected to fail: a request that got 507 has ended an upload
 """docs/api.md: an unfinished upload "gives way to a new one under its key that lacks room".
 
 An upload is half done when other mail fills its token's part of the outbox. A second run of its program asks for a new

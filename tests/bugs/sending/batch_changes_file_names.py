@@ -1,4 +1,3 @@
-# Expected to fail: a batch changes file names
 """openapi.json: for a batch "any multipart type will do", and a part may have "a filename in its Content-Disposition".
 docs/api.md: an entry's `filename` is "the sender's text".
 

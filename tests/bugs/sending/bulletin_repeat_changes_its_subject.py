@@ -1,4 +1,3 @@
-# Expected to fail: one bulletin has two subjects
 """docs/api.md: "A repeat keeps the first try's subject and fields."
 
 A bulletin leaves an office out. Its repeat under the same key has another subject and field, as when a program puts the

@@ -1,4 +1,3 @@
-# Expected to fail: the group's bulletin was
 """docs/api.md: "A bulletin to another site or group needs a key of its own, or gets 409."
 
 A bulletin goes to a group of one office. Its key and bytes are then sent to a site. Control: to another group.

@@ -1,4 +1,3 @@
-# Expected to fail: of 3 ids, and the inbox has
 """A batch "has one key for all of it", and is accepted all or none. A repeat gives "the same id and no second message"
 (docs/api.md). One of a batch's three messages is collected, and the others stay in the inbox. The laptop sleeps for 27
 hours, and its program then repeats the request. `clients/bulletin_repeat_doubles.py` holds the same for a bulletin.

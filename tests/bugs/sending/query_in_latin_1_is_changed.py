@@ -1,4 +1,3 @@
-# Expected to fail: a query that is not UTF-8 is accepted and changed
 """docs/api.md: an entry's `subject` and `filename` "are the sender's text". A header that is not UTF-8 gets 400.
 
 A program writes its query in Latin-1, and sends to the channel René. That must be refused, or arrive as it was meant.

@@ -8,6 +8,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{Stream, TryStreamExt, stream};
 use memchr::memmem::{self, Finder};
+use percent_encoding::percent_decode_str;
 
 const LONGEST_HEAD: usize = 64 << 10;
 /// As on a request.
@@ -99,10 +100,31 @@ fn malformed(cause: impl std::fmt::Display) -> Error {
     Error::bad_request(format!("the batch is not well-formed multipart: {cause}"))
 }
 
-/// A parameter of `Content-Disposition`. Clients escape only quotes, so any other backslash is itself.
-pub fn disposition(headers: &HeaderMap, wanted: &str) -> Option<String> {
-    let text = String::from_utf8_lossy(headers.get(header::CONTENT_DISPOSITION)?.as_bytes());
-    let mut rest = &*text;
+/// A parameter of `Content-Disposition`, as browsers or mail libraries (RFC 2231) write it.
+pub fn disposition(headers: &HeaderMap, wanted: &str) -> Result<Option<String>> {
+    let unreadable =
+        || Error::bad_request(format!("give `{wanted}` of `Content-Disposition` in UTF-8, and in one piece"));
+    let bytes = headers.get(header::CONTENT_DISPOSITION).map_or(&[][..], HeaderValue::as_bytes);
+    let text = str::from_utf8(bytes).map_err(|_| unreadable())?;
+    let [plain, encoded, pieces @ ..] = ["", "*", "*0", "*0*"].map(|form| parameter(text, &format!("{wanted}{form}")));
+    let is_form = text.split(';').next().is_some_and(|kind| kind.trim().eq_ignore_ascii_case("form-data"));
+    // HTML has forms escape these three, and not the percent sign itself.
+    let unescape = |value: String| value.replace("%22", "\"").replace("%0D", "\r").replace("%0A", "\n");
+    match encoded.as_deref().and_then(decode).or(if is_form { plain.map(unescape) } else { plain }) {
+        None if encoded.is_some() || pieces.iter().any(Option::is_some) => Err(unreadable()),
+        value => Ok(value),
+    }
+}
+
+/// `CHARSET'LANGUAGE'TEXT`.
+fn decode(value: &str) -> Option<String> {
+    let (charset, rest) = value.split_once('\'')?;
+    let text = percent_decode_str(rest.split_once('\'')?.1).decode_utf8().ok()?;
+    ["utf-8", "us-ascii"].iter().any(|known| charset.eq_ignore_ascii_case(known)).then(|| text.into_owned())
+}
+
+/// Clients escape only quotes, so any other backslash is itself.
+fn parameter(mut rest: &str, wanted: &str) -> Option<String> {
     loop {
         let (before, after) = rest.split_once('=')?;
         let value;
@@ -161,11 +183,31 @@ mod tests {
             (r#"attachment; FILENAME = a.txt ; size=1"#, Some("a.txt")),
             (r#"form-data; filename="C:\x\""#, Some(r"C:\x\")),
             (r#"form-data; name=filename"#, None),
+            (r#"form-data; filename="6%22 at 5%25""#, Some("6\" at 5%25")),
+            (r#"attachment; filename="6%22""#, Some("6%22")),
+            (r#"attachment; filename=ete; filename*=UTF-8'fr'%C3%A9t%C3%A9"#, Some("été")),
         ] {
-            let headers = [(header::CONTENT_DISPOSITION, HeaderValue::from_bytes(header.as_bytes()).unwrap())]
-                .into_iter()
-                .collect();
-            assert_eq!(disposition(&headers, "filename").as_deref(), expected);
+            assert_eq!(filename(header.as_bytes()).unwrap().as_deref(), expected);
         }
+        for header in [&b"a; filename=\xe9"[..], b"a; filename*=latin1''%C3%A9", b"a; filename*0=a; filename*1=b"] {
+            assert!(filename(header).is_err());
+        }
+    }
+
+    #[test]
+    fn no_disposition_panics_and_any_encoded_name_comes_back() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let bits = ["form-data", "filename", "*", "0", "=", ";", "\"", "\\", "'", "utf-8", "%", "22", "C3", "é", " "];
+        for _ in 0..50_000 {
+            let text: String = (0..random.usize(..12)).map(|_| bits[random.usize(..bits.len())]).collect();
+            let _ = filename(text.as_bytes());
+            let encoded = percent_encoding::utf8_percent_encode(&text, percent_encoding::NON_ALPHANUMERIC);
+            assert_eq!(filename(format!("a; filename*=utf-8''{encoded}").as_bytes()).unwrap(), Some(text));
+        }
+    }
+
+    fn filename(header: &[u8]) -> Result<Option<String>> {
+        let value = HeaderValue::from_bytes(header).unwrap();
+        disposition(&HeaderMap::from_iter([(header::CONTENT_DISPOSITION, value)]), "filename")
     }
 }

@@ -8,6 +8,7 @@ use crate::types::{Code, DEFAULT_CHANNEL, Ids, check_channel};
 use axum::body::Body;
 use axum::extract::{self, FromRequestParts};
 use axum::http::request::Parts;
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use splitmesh_protocol::MessageId;
@@ -24,6 +25,10 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        // The extractor would put U+FFFD in place of such bytes.
+        if percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8().is_err() {
+            return Err(Error::bad_request("the query is not UTF-8"));
+        }
         let query = extract::Query::try_from_uri(&parts.uri);
         query.map(|query| Self(query.0)).map_err(|refusal| Error::bad_request(refusal.body_text()))
     }

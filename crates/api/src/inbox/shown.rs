@@ -11,10 +11,11 @@ use splitmesh_protocol::store::Incoming;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// From the start. A few round trips to the relays, and short, since an office with no link must show its mail too.
 const WAIT_FOR_RELAYS: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
 
 /// No message after this order had been shown, by that run or any before it.
 #[derive(Clone, Copy)]
@@ -76,9 +77,12 @@ impl Shown {
     pub async fn check_inherited(&self, office: &Handle) {
         let Some(note) = *self.inherited.borrow() else { return };
         office.wait_for_relays().await;
-        let _ = office.signals.standing.subscribe().wait_for(|it| !it.lacks_witnesses).await;
-        let has_missed_a_start = office.ask(|office, _, _| office.may_have_missed_a_start()).await.unwrap_or(true);
-        if !has_missed_a_start && last_run(office) == Some(note.run) {
+        let mut pause = FIRST_PAUSE;
+        while !office.ask(|office, _, _| office.has_missed_no_start()).await.unwrap_or(false) {
+            sleep(pause).await;
+            pause *= 2;
+        }
+        if last_run(office) == Some(note.run) {
             let mut record = self.record.lock();
             record.by_earlier_runs = Some(note.through);
             record.leave_note();

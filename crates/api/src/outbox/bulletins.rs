@@ -22,7 +22,7 @@ use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Ref
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::names::spelling;
-use splitmesh_sharing::MAX_BODY;
+use splitmesh_sharing::{Envelope, MAX_BODY};
 use splitmesh_store::{Filter, SentRow, retry_key};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -75,8 +75,10 @@ pub async fn send(
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let is_in_use = |key: &[u8]| Ok(Bundle::load(&api, &key_record(key))?.is_some());
-    let key = send::idempotency_key(&headers)?.map(|key| send::filed_key(&api, &access, key, is_in_use)).transpose()?;
+    if headers.contains_key(send::RECIPIENT_ID) {
+        return Err(Error::bad_request("a bulletin goes to many offices, so it has no `Recipient-Id`"));
+    }
+    let key = send::idempotency_key(&headers)?.map(|key| key_to_send_under(&api, &access, key)).transpose()?;
     let audience = Audience::of(&api, &access, options.with_headers(&headers)?).await?;
     if key.is_none() {
         audience.require_anyone()?;
@@ -86,6 +88,25 @@ pub async fn send(
     // It takes several commits, which go on if the client goes away.
     let work = async move { accept(&api, &access, audience, key.as_deref(), body, memory).await };
     Ok((StatusCode::ACCEPTED, Json(tokio::spawn(guard::for_same_caller(work)).await??)))
+}
+
+fn filed_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    send::filed_key(api, access, key, |key| Ok(Bundle::load(api, &key_record(key))?.is_some()))
+}
+
+/// Refuses one that another kind of request has.
+fn key_to_send_under(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    if sent_under(api, access, key)?.is_none() && send::known_use(api, &send::request_key(api, access, key)?)?.is_some()
+    {
+        return Err(Error::new(Code::IdempotencyConflict, "the idempotency key has sent mail that is no bulletin"));
+    }
+    filed_key(api, access, key)
+}
+
+/// A message of the bulletin that has this key of a client's, while that is in force.
+pub fn sent_under(api: &Api, access: &Access, key: &[u8]) -> Result<Option<MessageId>> {
+    let key = filed_key(api, access, key)?;
+    first_in_force(api, &key, Bundle::load(api, &key_record(&key))?.into_iter().flat_map(|sent| sent.messages))
 }
 
 /// Whom a bulletin is for.
@@ -120,6 +141,35 @@ impl Audience {
         let audience = format!("{:?}{group}", self.selection.site.as_deref().map(spelling));
         format!("{}/{}", key_record(key), blake3::hash(audience.as_bytes()))
     }
+
+    /// All that is kept of its subject and fields once its messages have settled.
+    fn hash_of_labels(&self, key: &[u8]) -> String {
+        let Envelope { subject, filename, content_type, meta, .. } = &self.blank.content.envelope;
+        let labels = serde_json::to_vec(&(subject, filename, content_type, meta)).expect("it is plain data");
+        hex::encode(retry_key(key, &labels).fingerprint)
+    }
+
+    /// So that the offices which a repeat adds get what the others did.
+    async fn take_labels_of(&mut self, api: &Api, key: &[u8], earlier: &Bundle) -> Result<()> {
+        let recorded = Bundle::load(api, &labels_record(&earlier.id))?;
+        if recorded.as_ref().is_some_and(|labels| labels.id == self.hash_of_labels(key)) {
+            return Ok(());
+        }
+        let row = earlier.rows(api)?.into_iter().find(SentRow::has_content);
+        let own = &mut self.blank.content.envelope;
+        match api.office.sent_envelopes(row.as_slice()).await.pop().flatten() {
+            Some(Envelope { subject, filename, content_type, meta, .. }) => {
+                *own = Envelope { subject, filename, content_type, meta, ..own.clone() };
+            }
+            None if recorded.is_some() => {
+                let why = "the idempotency key has sent this bulletin with another subject, file name, type or fields, which \
+                    are erased by now: to reach more offices, repeat it with those";
+                return Err(Error::new(Code::IdempotencyConflict, why));
+            }
+            None => {}
+        }
+        Ok(())
+    }
 }
 
 async fn accept(
@@ -137,6 +187,7 @@ async fn accept(
         if let Some(earlier) = Bundle::load(api, &key_record(key))? {
             is_repeat = narrow_repeat(api, access, &mut audience, key, &earlier)?;
             if is_repeat && audience.offices.len() > 1 {
+                audience.take_labels_of(api, key, &earlier).await?;
                 provided = announce_additions(api, key, &mut audience, earlier).await;
             } else if !is_repeat && Bundle::load(api, &additions_record(&earlier.id))?.is_some() {
                 // Those keys have expired, and are about to serve another bulletin.
@@ -280,8 +331,13 @@ async fn record(api: &Api, key: &[u8], audience: &Audience, admissions: &[Admiss
         messages.extend(earlier.iter().flat_map(|earlier| &earlier.messages));
         let id = earlier.as_ref().map_or_else(|| id_of(api, admissions), |earlier| Ok(earlier.id.clone()))?;
         let bundle = Bundle { id, messages: messages.into_iter().collect() };
-        let edits = [name, &bundle.id, &audience.record_for(key)].map(|name| bundle.put(name));
-        if earlier.as_ref() == Some(&bundle) || api.office.note_provided([unchanged], edits.into()).await? {
+        let mut edits = Vec::from([name, &bundle.id, &audience.record_for(key)].map(|name| bundle.put(name)));
+        // Any other request may have had other labels than were sent.
+        if admissions.iter().all(|it| matches!(it, Admission::New(..))) {
+            let labels = Bundle { id: audience.hash_of_labels(key), messages: bundle.messages.clone() };
+            edits.push(labels.put(&labels_record(&bundle.id)));
+        }
+        if earlier.as_ref() == Some(&bundle) || api.office.note_provided([unchanged], edits).await? {
             return Ok(bundle);
         }
     }
@@ -293,6 +349,10 @@ fn key_for(key: &[u8], to: OfficeId) -> Vec<u8> {
 
 fn key_record(key: &[u8]) -> String {
     format!("key/{}", blake3::hash(key).to_hex())
+}
+
+fn labels_record(id: &str) -> String {
+    format!("labels/{id}")
 }
 
 fn cancel_record(id: &str) -> String {
@@ -319,9 +379,11 @@ fn narrow_repeat(api: &Api, access: &Access, audience: &mut Audience, key: &[u8]
     let is_closed = is_cancelled(api, &earlier.id)? || !is_same_audience && rows.iter().any(was_stopped);
     rows.sort_by_key(|row| row.progress.is_settled());
     let Some(id) = first_in_force(api, key, rows.iter().map(|row| row.id))? else { return Ok(false) };
-    // Groups overlap, so an office in common does not make a repeat.
+    // An office in common makes a repeat only of that version's bulletin, which cannot have been for a group.
     if !is_same_audience
-        && (audience.selection.group.is_some() || !audience.offices.iter().any(|to| had_it.contains(to)))
+        && (audience.selection.group.is_some()
+            || !audience.offices.iter().any(|to| had_it.contains(to))
+            || earlier.is_filed_within(api, &format!("{}/", key_record(key)))?)
     {
         let may_know = rows.iter().all(|row| access.allows(Way::Send, row.channel.as_deref()));
         let sent = if may_know { format!("the bulletin {} to other offices", earlier.id) } else { "other mail".into() };

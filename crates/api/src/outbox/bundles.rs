@@ -40,6 +40,16 @@ impl Bundle {
         (format!("{PREFIX}{name}"), Some(postcard::to_stdvec(self).expect("plain data always encodes")))
     }
 
+    /// Whether it has any name that begins so. That reads every document.
+    pub fn is_filed_within(&self, api: &Api, start: &str) -> Result<bool> {
+        for document in api.office.reader().document_names(&format!("{PREFIX}{start}"))? {
+            if Self::load(api, &document[PREFIX.len()..])?.is_some_and(|filed| filed.id == self.id) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub fn erase(name: &str) -> DocumentEdit {
         (format!("{PREFIX}{name}"), None)
     }

@@ -1,7 +1,8 @@
 //! Accepting messages, one or many.
 
-use super::messages;
+use super::batch_key::{self, FirstUse, has_same_content};
 use super::staging::{PIECE, Staging, as_passing};
+use super::{bulletins, messages};
 use crate::access::tokens::Way;
 use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
@@ -25,7 +26,7 @@ use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Content, Draft, Refusal, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY, Meta};
-use splitmesh_store::{RetryKeyHasher, among, retry_key, with_name};
+use splitmesh_store::{RetryKeyHasher, retry_key, with_name};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +37,7 @@ const MAX_KEY_LEN: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
-const RECIPIENT_ID: &str = "recipient-id";
+pub const RECIPIENT_ID: &str = "recipient-id";
 pub const META_PREFIX: &str = "meta-";
 
 #[derive(Clone, Default, Deserialize)]
@@ -93,7 +94,7 @@ pub struct Addressed {
 
 impl Addressed {
     pub async fn by(api: &Api, access: &Access, options: Options, headers: &HeaderMap) -> Result<Self> {
-        let key = idempotency_key(headers)?.map(|key| message_key(api, access, key)).transpose()?;
+        let key = idempotency_key(headers)?.map(|key| key_to_send_under(api, access, key)).transpose()?;
         let name = options.to.clone().unwrap_or_default();
         let to = match text(headers, RECIPIENT_ID)? {
             Some(id) => recipient_by_id(api, &id)?,
@@ -183,7 +184,7 @@ async fn repeat(
     let mut fingerprint = Fingerprint::under(message.key.as_deref());
     body.pass(|bytes| fingerprint.update(bytes)).await?;
     let Draft { to, retry, .. } = message.draft(fingerprint.finish());
-    let is_same = |retry: RetryKey| retry.fingerprint.starts_with(&first.fingerprint[..RetryKey::CONTENT_LEN]);
+    let is_same = |retry| has_same_content(retry, first);
     let conflict = || Error::refused(Failure::Refused(Refusal::KeyConflict(0)), &api.office);
     (to == id.to && retry.is_some_and(is_same)).then_some(Admission::Repeat(id)).ok_or_else(conflict)
 }
@@ -259,12 +260,14 @@ pub async fn batch(
     let _labels = api.uploads.reserve_labels(count).await?;
     // Finding a name in any spelling takes longer than the rest of a small part.
     let (mut parts, mut drafts, mut recipients) = (parts.into_iter(), Vec::with_capacity(count), BTreeMap::new());
+    let (mut names, mut first_uses) = (Vec::with_capacity(count), Vec::with_capacity(count));
     while let Some((part, body)) = parts.next().map(|part| unpacked(&part)).zip(parts.next()) {
         let index = drafts.len();
         let in_part = |error: Error| error.in_part(index);
         let options = part_options(&part, defaults.clone()).map_err(in_part)?;
         let key = part_key(&part, batch_key, index).map_err(in_part)?;
-        let key = key.map(|key| message_key(&api, &access, &key)).transpose()?;
+        let look_up = if batch_key.is_some() && index > 0 { message_key } else { key_to_send_under };
+        let key = key.map(|key| look_up(&api, &access, &key)).transpose()?;
         let name = options.to.clone().unwrap_or_default();
         let to = if let Some(id) = text(&part, RECIPIENT_ID).map_err(in_part)? {
             recipient_by_id(&api, &id).map_err(in_part)?
@@ -276,10 +279,19 @@ pub async fn batch(
         let compress = options.compress;
         let mut draft = fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body);
         draft.content = compressed_if(compress, draft.content).await?;
-        draft.retry = draft.retry.map(|key| if batch_key.is_some() { among(key, count) } else { key });
-        drafts.push(addressed_as(&name, draft));
+        drafts.push(draft);
+        names.push(name);
+        first_uses.extend(batch_key.and(key).map(|key| known_use(&api, &key)).transpose()?);
     }
-    let messages = receipts(&api, &admit(&api, drafts, None, memory).await?).await?;
+    if batch_key.is_some() {
+        batch_key::bind(&mut drafts, &first_uses);
+    }
+    let drafts = names.iter().zip(drafts).map(|(name, draft)| addressed_as(name, draft)).collect();
+    let admissions = match batch_key {
+        Some(_) => batch_key::admit(&api, drafts, &first_uses, memory).await?,
+        None => admit(&api, drafts, None, memory).await?,
+    };
+    let messages = receipts(&api, &admissions).await?;
     Ok((StatusCode::ACCEPTED, Json(Messages { messages })))
 }
 
@@ -294,15 +306,17 @@ fn unpacked(bytes: &[u8]) -> HeaderMap {
 }
 
 /// The message that was accepted under a key, if that is in force. A member may have yet to hear of it.
-pub async fn first_use(api: &Api, key: Option<&[u8]>) -> Result<Option<(MessageId, RetryKey)>> {
+pub async fn first_use(api: &Api, key: Option<&[u8]>) -> Result<FirstUse> {
     let Some(key) = key else { return Ok(None) };
     peers::catch_up(api).await?;
     Ok(api.office.reader().first_use(retry_key(key, &[]))?)
 }
 
-/// The same, for a key as its client gave it.
+/// One of the messages that a request of any kind has sent, under a key as its client gave it.
 pub async fn sent_under(api: &Api, access: &Access, key: &[u8]) -> Result<Option<MessageId>> {
-    Ok(first_use(api, Some(&message_key(api, access, key)?)).await?.map(|(id, _)| id))
+    peers::catch_up(api).await?;
+    known_use(api, &request_key(api, access, key)?)?
+        .map_or_else(|| bulletins::sent_under(api, access, key), |(id, _)| Ok(Some(id)))
 }
 
 /// Has the draft's key remember the name that its recipient was given.
@@ -327,8 +341,7 @@ async fn or_earlier_recipient(
         }
         Err(_) => return named,
     }
-    let first_use = api.office.reader().first_use(retry_key(key, &[]))?;
-    match (first_use, named) {
+    match (known_use(api, key)?, named) {
         (Some((id, first)), _) if with_name(first, name) == first => Ok(id.to),
         (Some((id, _)), Err(unknown)) => {
             let sent = match access.allows(Way::Send, messages::row(api, id)?.channel.as_deref()) {
@@ -347,11 +360,11 @@ fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
     let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
     let compress = |text: String| text.parse().map_err(|_| Error::bad_request("`Compress` must be `true` or `false`"));
     Ok(Options {
-        to: header("to")?.or(defaults.to).or_else(|| disposition(part, "name")),
+        to: header("to")?.or(defaults.to).map_or_else(|| disposition(part, "name"), |to| Ok(Some(to)))?,
         site: defaults.site,
         group: defaults.group,
         deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
-        filename: disposition(part, "filename").or(defaults.filename),
+        filename: disposition(part, "filename")?.or(defaults.filename),
         content_type: defaults.content_type.or(header("content-type")?),
         subject: header("subject")?.or(defaults.subject),
         channel: header("channel")?.or(defaults.channel),
@@ -364,8 +377,7 @@ fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
 fn part_key(headers: &HeaderMap, batch_key: Option<&[u8]>, index: usize) -> Result<Option<Vec<u8>>> {
     match (idempotency_key(headers)?, batch_key) {
         (Some(_), Some(_)) => Err(Error::bad_request("put `Idempotency-Key` on the batch or its parts, not both")),
-        // A header cannot hold a zero byte, so this is no client's own key.
-        (None, Some(key)) => Ok(Some([key, &[0], &index.to_be_bytes()].concat())),
+        (None, Some(key)) => Ok(Some(batch_key::of_part(key, index))),
         (own, None) => Ok(own.map(<[u8]>::to_vec)),
     }
 }
@@ -495,8 +507,32 @@ pub fn filed_key(api: &Api, access: &Access, key: &[u8], is_in_use: impl Fn(&[u8
     Ok(key_of(access.name(), key))
 }
 
+/// As this member's store has it.
+pub fn known_use(api: &Api, key: &[u8]) -> Result<FirstUse> {
+    Ok(api.office.reader().first_use(retry_key(key, &[]))?)
+}
+
 fn message_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
-    filed_key(api, access, key, |key| Ok(api.office.reader().accepted_under(retry_key(key, &[]))?.is_some()))
+    filed_key(api, access, key, |key| Ok(known_use(api, key)?.is_some()))
+}
+
+/// For a client's own key, which may be that of a batch from before version 0.7.
+pub fn request_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    let (own, of_batch) = (message_key(api, access, key)?, message_key(api, access, &batch_key::numbered(key, 0))?);
+    match known_use(api, &of_batch) {
+        Ok(None) => Ok(own),
+        _ if known_use(api, &own)?.is_some() => Ok(own),
+        in_force => in_force.map(|_| of_batch),
+    }
+}
+
+/// Refuses one that a bulletin has.
+fn key_to_send_under(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    let filed = request_key(api, access, key)?;
+    if bulletins::sent_under(api, access, key)?.is_some() && known_use(api, &filed)?.is_none() {
+        return Err(Error::new(Code::IdempotencyConflict, "the idempotency key has sent a bulletin"));
+    }
+    Ok(filed)
 }
 
 fn boundary(headers: &HeaderMap) -> Result<String> {

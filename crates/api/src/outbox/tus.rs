@@ -6,6 +6,7 @@ use crate::access::{Access, guard};
 use crate::error::{Error, Result};
 use crate::http::params::{Named, NoQuery, Query};
 use crate::http::upload::{self, Stretches};
+use crate::inbox::leases;
 use crate::office::Staged;
 use crate::types::{Code, LARGEST_MESSAGE, Meta};
 use crate::{Api, App};
@@ -18,7 +19,7 @@ use axum::routing::post;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{self as store, Command, Content, Upload, UploadId};
+use splitmesh_protocol::store::{self as store, Command, Content, Draft, Successor, Upload, UploadId};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Piece, expand};
 use splitmesh_store::{ResumableHasher, staged_name};
@@ -117,7 +118,9 @@ async fn create(api: App, access: Access, headers: HeaderMap) -> Result<Response
     let drafts = [blank];
     let begin = || staging::begin(&api, id, Some(len), &drafts, is_repeat, LIFE, label.encode());
     match begin().await {
-        Err(error) if lacks_room(&error) && end_earlier_tries(&api, &access, &label).await? => begin().await?,
+        Err(error) if lacks_room(&error) && end_earlier_tries(&api, &access, &label, (len, &drafts[0])).await? => {
+            begin().await?
+        }
         outcome => outcome?,
     }
     let message = if len == 0 { Some(finish(&api, &access, id, 0).await?) } else { None };
@@ -129,25 +132,31 @@ fn lacks_room(error: &Error) -> bool {
     matches!(error.error, Code::OutboxFull | Code::DiskFull)
 }
 
-/// Ends the unfinished uploads under the same key, whose client may have forgotten them. Says whether there were any.
-async fn end_earlier_tries(api: &Api, access: &Access, new: &Label) -> Result<bool> {
-    let (ids, mut has_ended_any) = (api.office.reader().upload_ids()?, false);
+/// Ends the unfinished uploads under the same key, whose client may have forgotten them, if the new one then has room.
+/// Says whether it has.
+async fn end_earlier_tries(api: &Api, access: &Access, new: &Label, (len, draft): (u32, &Draft)) -> Result<bool> {
+    let (ids, mut earlier) = (api.office.reader().upload_ids()?, Vec::new());
     for id in if new.key.is_some() { ids } else { Default::default() } {
         let upload = api.office.reader().upload(id)?;
         if upload.is_some_and(|it| it.accepted.is_none() && it.payer.account == access.payer().account)
             && label(api, id).await.is_ok_and(|earlier| earlier.key == new.key)
         {
-            has_ended_any |= end(api, id).await.is_ok();
+            earlier.push(id);
         }
     }
-    Ok(has_ended_any)
+    let successor =
+        Successor { len, to: draft.to, priority: draft.content.envelope.priority, is_repeat: new.compared.is_some() };
+    Ok(!earlier.is_empty() && api.office.apply(Command::MakeWayForUpload(earlier, successor)).await?.is_ok())
 }
 
 /// Another token's upload is as unknown as one that never was.
 fn open(api: &Api, access: &Access, name: &str) -> Result<(UploadId, Upload, u32)> {
     let id = u128::from_str_radix(name, 16).map(UploadId).map_err(|_| unknown())?;
     let upload = api.office.reader().upload(id)?.filter(|it| it.payer.account == access.payer().account);
-    upload.and_then(|upload| upload.len.map(|len| (id, upload, len))).ok_or_else(unknown)
+    upload
+        .filter(|it| leases::now(api) < it.expires_at)
+        .and_then(|upload| upload.len.map(|len| (id, upload, len)))
+        .ok_or_else(unknown)
 }
 
 fn unknown() -> Error {
@@ -241,6 +250,10 @@ async fn advance(
     } else {
         // The store has these bytes.
         body.pass(|bytes| at += bytes.len() as u32).await?;
+    }
+    // Any `PATCH` renews it, also one that adds nothing.
+    if at <= upload.stored && upload.accepted.is_none() {
+        staging::stage(api, id, upload.stored, Content::of_bytes(Vec::new()), ()).await?;
     }
     match upload.accepted {
         None if at == len => Ok((at, Some(finish(api, access, id, len).await?))),

@@ -30,9 +30,9 @@ impl Office {
         self.links.lacks_witnesses()
     }
 
-    /// It may have run since its store's last start, on another copy of the store.
-    pub fn may_have_missed_a_start(&self) -> bool {
-        self.links.may_meet_twin() || self.lacks_witnesses() || self.links.has_missed_a_start()
+    /// The relays have shown that it has not run on another copy of its store since this one's last start.
+    pub fn has_missed_no_start(&self) -> bool {
+        self.links.has_missed_no_start()
     }
 
     pub(super) fn tell_relays(&mut self, raise: impl FnMut(&mut StartRank)) {

@@ -101,6 +101,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::AbandonUpload(id) => uploads::abandon(tables, *id)?,
         Command::TerminateUpload(id) => return uploads::terminate(tables, *id),
+        Command::MakeWayForUpload(ids, successor) => return uploads::make_way(tables, context, ids, *successor),
         Command::ExpireUploads => uploads::expire(tables, context)?,
         Command::JoinPieces(ids, file_len) => inbox::join(tables, ids, *file_len)?,
         Command::ForgetRejections(queue, end) => inbox::edit_rejections(tables, *queue, |it| it.forget_settled(*end))?,

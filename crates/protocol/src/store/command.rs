@@ -222,6 +222,7 @@ pub enum Command {
     SetReplyKey(OfficeId, super::GivenKey),
     /// From the member that has shares from the office's mailbox, to those that answer the senders.
     TellOfFetching,
+    MakeWayForUpload(Vec<UploadId>, super::Successor),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -304,6 +305,7 @@ impl Command {
             Self::AbandonUpload(_) | Self::ExpireUploads | Self::DropUnfinished(_) | Self::JoinPieces(..) => {}
             Self::Reject(..) | Self::SettleRejected(..) | Self::ForgetRejections(..) | Self::PassCollected(..) => {}
             Self::TerminateUpload(_)
+            | Self::MakeWayForUpload(..)
             | Self::TakeBackClaim(..)
             | Self::ExtendLeases(_)
             | Self::ErasePieces(_)
@@ -377,7 +379,7 @@ impl Command {
                 Some(queue.peer)
             }
             Self::BeginUpload { .. } | Self::Stage { .. } | Self::AbandonUpload(_) | Self::ExpireUploads => None,
-            Self::JoinPieces(..) | Self::Reject(..) | Self::TerminateUpload(_) => None,
+            Self::JoinPieces(..) | Self::Reject(..) | Self::TerminateUpload(_) | Self::MakeWayForUpload(..) => None,
             Self::TakeBackClaim(..) | Self::ExtendLeases(_) | Self::PassOver { .. } => None,
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,

@@ -58,6 +58,6 @@ pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
 pub(crate) use unfinished::Fit;
 pub use unfinished::Unfinished;
-pub use uploads::{MOST_PIECES, Staged, Upload, UploadId};
+pub use uploads::{MOST_PIECES, Staged, Successor, Upload, UploadId};
 pub use usage::{Account, Amount, Author, Charge, KeySize, OutboxUsage, Payer, to_key};
 pub use watermark::{Floor, Tally, Watermark};

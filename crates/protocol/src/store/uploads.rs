@@ -280,6 +280,35 @@ pub fn terminate<T: Tables>(tables: &mut T, id: UploadId) -> Result<Vec<Change>,
     }
 }
 
+/// An upload that has found no room, and is for the same message as some that are unfinished.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Successor {
+    pub len: u32,
+    pub to: OfficeId,
+    pub priority: Priority,
+    pub is_repeat: bool,
+}
+
+/// Ends the uploads only if their room is enough for `successor`.
+pub fn make_way<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    ids: &[UploadId],
+    Successor { len, to, priority, is_repeat }: Successor,
+) -> Result<Vec<Change>, T::Error> {
+    let mut unfinished = Vec::new();
+    for &id in ids {
+        unfinished.extend(tables.upload(id)?.filter(|it| it.accepted.is_none()).map(|upload| (id, upload)));
+    }
+    let Some((_, first)) = unfinished.first() else { return Ok(Vec::new()) };
+    let stored = unfinished.iter().map(|(_, upload)| upload.charge()).sum::<u64>().min(len.into()) as u32;
+    let in_their_room = Upload { stored, to: vec![to], priority, is_repeat, ..first.clone() };
+    if let Some(refusal) = in_their_room.refusal(tables, context, len)? {
+        return refused(refusal);
+    }
+    unfinished.iter().try_for_each(|(id, _)| abandon(tables, *id)).map(|()| Vec::new())
+}
+
 pub fn expire<T: Tables>(tables: &mut T, context: &Context) -> Result<(), T::Error> {
     tables.usage().uploads_expired_by(context.now).into_iter().try_for_each(|id| abandon(tables, id))
 }

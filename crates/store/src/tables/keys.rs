@@ -52,9 +52,9 @@ impl RetryKeyHasher {
     }
 }
 
-/// For a key that stands for a whole batch, and so must not fit a longer or shorter one.
-pub fn among(retry: RetryKey, parts: usize) -> RetryKey {
-    let fingerprint = blake3::hash(&[&retry.fingerprint[..], &parts.to_be_bytes()].concat());
+/// For a key that stands for a whole batch, and so must not fit another.
+pub fn among(retry: RetryKey, batch: &[u8]) -> RetryKey {
+    let fingerprint = blake3::hash(&[&retry.fingerprint[..], batch].concat());
     RetryKey { fingerprint: shorten(*fingerprint.as_bytes()), ..retry }
 }
 

@@ -1,6 +1,6 @@
 # A batch changes or drops file names
 
-**Open.** Found by an independent tester (a model).
+**Fixed.** Found by an independent tester (a model).
 
 **Promise.** [The API's guide](../../docs/api.md): `filename` is "the sender's text". `openapi.json` says that for a batch "any multipart type will do".
 
@@ -9,6 +9,8 @@
 
 **Cause.** `disposition` in `crates/api/src/http/multipart.rs` undoes only `\"`, and does not know `filename*`.
 
-**Fix to try.** Read `filename*`, or refuse a part that has only that. Decode `%22`, as the Fetch standard's parser does. Say in the guide that other escapes stay.
+**Fix.** `disposition` undoes the three escapes of HTML forms, and reads `filename*` in UTF-8. A name in another encoding, or in pieces, gets 400.
+
+**Cost.** Forms do not escape the percent sign, so a file that is really named `a%22b` arrives as `a"b`.
 
 **Test.** `sending/batch_changes_file_names.py`.

@@ -1,6 +1,6 @@
 # A bulletin ignores `Recipient-Id`
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+**Fixed.** Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** "To be sure of the recipient, add the header `Recipient-Id`" (docs/api.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `send` in crates/api/src/outbox/bulletins.rs never reads the header.
 
-**Fix to try.** Refuse it with 400, as a batch does.
+**Fix.** It gets 400, as on a batch.
 
 **Test.** `sending/bulletin_ignores_recipient_id.py`

@@ -1,6 +1,6 @@
 # A bulletin to a site is accepted under a group's key, and may reach nobody
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "A bulletin to another site or group needs a key of its own, or gets 409" (docs/api.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `narrow_repeat` in crates/api/src/bulletins.rs. It refuses an overlap only if the *new* request names a group. The leniency is meant for records of 0.4.
 
-**Fix to try.** Note in the key's record that it has an audience, and then refuse any other.
+**Fix.** See [the same bug](groups-key-is-taken-for-another-audience.md).
 
 **Test.** `bulletin_key_passes_for_other_audience.py`

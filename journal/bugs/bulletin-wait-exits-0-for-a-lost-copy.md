@@ -1,6 +1,6 @@
 # A bulletin's `send --wait` exits 0 though one copy reads `lost_by_recipient`
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `--wait` "Exits 4 on failure, or if it reads `lost_by_recipient`." (docs/cli.md)
 
@@ -10,6 +10,6 @@
 
 **Cause.** `wait` in src/mail/send/bulletin.rs looks only at `counts`, where such a copy is `delivered`.
 
-**Fix to try.** Look at each recipient's `reason`, as `describe::bulletin` does.
+**Fix.** The wait judges each recipient's copy, by the function that judges a single message.
 
 **Test.** `bulletin_wait_exits_0_for_a_lost_copy.py`

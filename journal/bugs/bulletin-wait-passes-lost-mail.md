@@ -1,6 +1,6 @@
 # `send --to-all --wait` exits 0, with no word, when an office has lost the bulletin
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `--wait` "exits 4 on failure, or if it reads `lost_by_recipient`", and for a bulletin it "waits for every recipient" (docs/cli.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `wait` in src/mail/send/bulletin.rs looks only at `counts`, where that copy is `delivered`.
 
-**Fix to try.** Exit 4 if any of `recipients` has that reason.
+**Fix.** See [the same bug](bulletin-wait-exits-0-for-a-lost-copy.md).
 
 **Test.** `bulletin_wait_passes_lost_mail.py`

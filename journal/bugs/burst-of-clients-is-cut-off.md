@@ -1,6 +1,6 @@
 # Of more than 256 requests that come at once, the rest are closed with no answer
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Connections with a token: 4,096", and of those without one "A quarter as many that are silent" (docs/api.md, "Limits").
 
@@ -10,6 +10,6 @@
 
 **Cause.** `serve_once_it_speaks` in `crates/node/src/http/listener.rs` waits for `stream.readable()`. Tokio 1.55 takes a new connection to be readable, so that returns at once. Every silent connection then counts among the 256 that have spoken, and the oldest is closed. `accept_local` counts them so on purpose. By the code, a request at a member also counts so while `admit` in `crates/api/src/access/guard.rs` waits for the log.
 
-**Fix to try.** Wait for a byte with `peek`, on the Unix socket too.
+**Fix.** See [the same bug](connections-are-dropped-early.md).
 
 **Test.** `burst_of_clients_is_cut_off.py`

@@ -1,6 +1,6 @@
 # Mail that an earlier claim had says `redelivered: false` everywhere but in a claim
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `redelivered`: "You may have had it before: it ... was given to an earlier claim" (docs/api.md, and openapi.json). Only `attempts` is marked "only in a claim".
 
@@ -10,6 +10,6 @@
 
 **Cause.** `entry` in crates/api/src/inbox.rs does not look at the queue's lease. Only `Request::answer` in claim.rs adds the mark.
 
-**Fix to try.** Set the mark from `Lease::attempts_of` in `entry`, or say in both documents that only a claim's own answer has it.
+**Fix.** See [the same bug](bodies-hide-an-earlier-claim.md).
 
 **Test.** `claimed_mail_reads_as_new.py`

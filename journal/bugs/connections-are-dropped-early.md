@@ -1,6 +1,6 @@
 # Past 256, connections are closed with no answer, also those with a good token
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** 4,096 connections with a token, and "a quarter as many that are silent" (docs/api.md, "Limits").
 
@@ -10,6 +10,6 @@
 
 **Cause.** `serve_once_it_speaks` in crates/node/src/http/listener.rs waits for `readable()`. tokio 1.55 takes an accepted socket for readable, so each counts as one that has spoken. And `serve` in crates/api/src/access/guard.rs files a connection under its token only after `admit` has waited for the log.
 
-**Fix to try.** Wait with `peek`. File the connection as soon as this member knows the token, before `catch_up`.
+**Fix.** A connection counts as having spoken only once a byte can be peeked, on the Unix socket too. A member files it under its token before it waits for the log, if it knows the token.
 
 **Test.** `connections_are_dropped_early.py`

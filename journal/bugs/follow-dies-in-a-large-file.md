@@ -1,6 +1,6 @@
 # `recv --follow` into a pipe exits at a restart of the office, half way through a large file
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `--follow` "keeps taking messages as they come, and waits whenever the office is not up" (docs/cli.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Reader::pipe` in src/mail/recv.rs makes any error after the first byte final, though `Item::read` asks for each stretch by itself.
 
-**Fix to try.** Repeat the stretch while the error may pass, as `collect` does. The locked note already keeps other readers off.
+**Fix.** Once the pipe has had a byte, each further stretch is asked for through `Reader::through_outages`, as the collect is. Without `--follow` or `--wait`, that waits 30 s.
 
 **Test.** `follow_dies_in_a_large_file.py`

@@ -1,6 +1,6 @@
 # A batch's idempotency key is not found by `?key=`, and a repeat as a single send is delivered twice
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Repeat it under the same key, and you get the same id and no second message... With other bytes, recipient or channel you get 409". `GET /v1/messages?key=K` gives "the message that has that idempotency key, if any" (docs/api.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `part_key` in `crates/api/src/outbox/send.rs` and `key_for` in `bulletins.rs` file keys under other names, which `sent_under` and `first_use` do not try.
 
-**Fix to try.** Have `?key=` try the batch's names too, and give 409 when another kind of request has the key. Or say that each kind has keys of its own.
+**Fix.** See [one key, one request](../one-key-one-request.md).
 
 **Test.** `key_of_a_batch_is_not_found.py`
+
+**Also tested by** `under_a_used_key_any_request_is_its_repeat_or_is_refused`, which tries each pair of ten requests.

@@ -1,6 +1,6 @@
 # A late repeat of a batch is accepted in part, and doubles that part
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "A batch has one key for all of it", and a repeat gets "the same id and no second message" (docs/api.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** Each part has a key of its own, which `first_use` (crates/store/src/tables/keys.rs) ages by that part alone.
 
-**Fix to try.** Keep a batch's keys until 24 hours after its last message has settled.
+**Fix.** Any part whose key is in force answers for the whole batch. See [one key, one request](../one-key-one-request.md).
 
 **Test.** `late_repeat_doubles_part_of_a_batch.py`

@@ -1,6 +1,6 @@
 # One damaged message stops the printed bulk reader for all senders
 
-**Open.** Found by an independent tester (a model).
+**Fixed.** Found by an independent tester (a model).
 
 **Promise.** [The guide](../../docs/api.md), of both readers: "What is not whole yet stays in the inbox, with the later mail of its sender's channel."
 
@@ -8,6 +8,8 @@
 
 **Cause.** `/v1/inbox/bodies` gives 500 if its first message is damaged, so `must_wait` never sees the entry, and the reader gets no cursor to pass it.
 
-**Fix to try.** Have the reader list with `/v1/inbox` after that error and fetch the others by id, or have the answer give a damaged entry with no bytes.
+**Fix.** The guide's reader lists first, and asks with `POST /v1/inbox/bodies` only for what need not wait. `GET /v1/inbox/bodies` still ends before damage: a reader of 0.6 would otherwise take later mail of that channel out of order.
+
+**Cost.** One more request for each thousand messages.
 
 **Test.** `receiving/printed_reader_stops_at_one_damaged_message.py`.

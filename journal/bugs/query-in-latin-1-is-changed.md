@@ -1,6 +1,6 @@
 # A query that is not UTF-8 is accepted, and its channel, subject and file name are changed
 
-**Open.** Found by an independent tester (a model).
+**Fixed.** Found by an independent tester (a model).
 
 **Promise.** [The API's guide](../../docs/api.md): `subject` and `filename` "are the sender's text". A header that is not UTF-8 gets 400.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Query` in `crates/api/src/http/params.rs` uses a decoder that replaces such bytes.
 
-**Fix to try.** Refuse with 400 a query whose decoded bytes are not UTF-8.
+**Fix.** The one extractor of queries refuses any that is not UTF-8, with 400.
 
 **Test.** `sending/query_in_latin_1_is_changed.py`.

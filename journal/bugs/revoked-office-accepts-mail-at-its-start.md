@@ -8,6 +8,6 @@
 
 **Cause.** `admit` (`crates/api/src/outbox/send.rs`) calls `check_can_send` before the wait. After it, `check_can_accept` (`crates/api/src/office.rs`) asks again only whether the office stands down.
 
-**Fix to try.** Make both checks after the wait, and end the wait once the office is refused.
+**Fix.** The check is in `Office::check_can_accept` alone, which every way of sending passes, and is made again after each of its waits.
 
-**Open.** `sending/revoked_office_accepts_mail_at_its_start.py` is expected to fail.
+**Fixed.** `sending/revoked_office_accepts_mail_at_its_start.py`.

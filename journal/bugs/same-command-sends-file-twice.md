@@ -1,6 +1,6 @@
 # The same `send` of a large file delivers it a second time after a day
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** If "`--wait` ends without a delivery, run the same command again". If the earlier try "is under way or has arrived", that "gives the same id" (docs/cli.md, which names no time limit).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `hand_over` in src/mail/send/large.rs. The note holds only the key. Once the key has lapsed, `sent_under` gives nothing, which is taken for "was not accepted".
 
-**Fix to try.** Write the id into the note at the acceptance, and look that up. For an old note with no id, stop and ask.
+**Fix.** At the acceptance, the note gains the message's id and a keyed digest of the bytes. Once the key has lapsed, `send` looks that id up. If the history has forgotten it, or the note has no id and is over a day old, `send` stops and says to ask the recipient.
+
+**Cost.** A `send` that was cut off before its acceptance, and is repeated over a day later, needs `--key`.
 
 **Test.** `same_command_sends_file_twice.py`

@@ -1,6 +1,6 @@
 # Two messages on which a command times out keep all other senders' mail from it for ever
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "Later mail of its sender and channel waits, and other mail moves." (docs/applications.md)
 
@@ -11,6 +11,10 @@
 
 **Cause.** A claim takes the free queue with the oldest head (`Queues::ready` in crates/api/src/inbox/claim/queues.rs), and a message that has failed stays the oldest. `pause_after` in src/mail/worker.rs stops at 60 s.
 
-**Fix to try.** Rank a queue that was released or has lapsed by when it became free, behind those that were waiting then.
+**Fix.** A queue that comes out of a delay takes its place behind all the mail that is waiting by then, and behind queues whose delays ended sooner (`Place` in `claim/queues.rs`). That is in the office, so it holds for any worker.
+
+**Cost.** A retry waits for the backlog that there was when its delay ended.
 
 **Test.** `two_slow_failures_starve_other_mail.py`
+
+**Also tested by** `queues_that_fail_slowly_each_have_their_turn`.

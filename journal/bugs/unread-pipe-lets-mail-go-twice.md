@@ -1,6 +1,6 @@
 # `recv` loses its turn after 5 min 25 s: a message goes to two readers, and a slow file is never saved
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** Several `recv` "at different members ... take turns, and each message goes to one of them. One whose pipe is not being read keeps the others waiting" (docs/cli.md). The turn "lasts while that answer stays open" (docs/api.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `hold` in crates/api/src/inbox/turn.rs writes a line each second, and `Turn` in src/client.rs never reads them. A Unix socket takes only 278 such writes (measured). After 45 s more, `accept_local` in crates/node/src/http/listener.rs closes the connection as unread, which gives the turn back.
 
-**Fix to try.** Have `Turn` drain its answer in a thread. Or mark that answer `WorkedThrough`, or write no more lines.
+**Fix.** The answer has the turn's number and nothing more. The lines served only to notice a client that had vanished, and TCP keepalive now does that. A thread that drains them would have cured only `recv`, and would have given each turn back up to a second late.
+
+**Cost.** A probe every 10 s on each idle TCP connection. A program that waited for the empty lines gets none.
 
 **Tests.** `unread_pipe_lets_mail_go_twice.py`, `slow_recv_never_saves.py`. Each takes about 6 minutes.

@@ -1,6 +1,6 @@
 # An empty tus `PATCH` promises a day more, and the upload expires hours later
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** An upload lasts "until a day after its last `PATCH`" (docs/api.md). `Upload-Expires` says when it expires (tus 1.0).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `take_in` in crates/api/src/outbox/tus.rs stages nothing for an empty body, and `expiry` is always now plus a day. `open` does not look at `expires_at`.
 
-**Fix to try.** Renew with an empty `Stage` in each `PATCH`, also in one that repeats a refused last byte.
+**Fix.** A `PATCH` that adds nothing renews the upload with an empty `Stage`. `HEAD` no longer finds one that has expired.
 
 **Test.** `upload_expires_before_its_date.py`

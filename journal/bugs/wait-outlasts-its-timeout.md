@@ -1,6 +1,6 @@
 # `send --wait --timeout 3` takes two minutes if the office is paused
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `--timeout D` "ends that wait with exit code 5" (docs/cli.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `wait` in src/mail/send.rs checks the time only between requests, and `Client::open` lets each take 120 s.
 
-**Fix to try.** Give each poll a timeout of what is left, plus a second or two.
+**Fix.** Each request of a wait, also a bulletin's, ends at most 5 s after `--timeout` (`Client::for_at_most`).
 
 **Test.** `wait_outlasts_its_timeout.py`

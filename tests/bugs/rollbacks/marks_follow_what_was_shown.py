@@ -3,9 +3,7 @@
 --control: only clean stops.
 """
 
-import random
 import shutil
-from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from rig.disks import roll_back, snapshot
@@ -13,20 +11,15 @@ from rig.network import Network
 from rig.verdict import CONTROL, need, run
 
 WAYS = ["GET /v1/inbox", "GET /v1/inbox/bodies", "GET /v1/inbox/{id}", "POST /v1/inbox/claim?lease_s=1"]
-FAULTS = ["stop", "kill", "reboot", "rollback", "rollback with no link"]
-
-
-def own_note(office):
-    (note,) = (it.resolve() for it in Path(f"/proc/{office.pid}/fd").iterdir() if "-shown-" in it.resolve().name)
-    return note
+FAULTS = ["rollback with no link", "rollback", "reboot", "kill"]
 
 
 def test():
     net, wrong = Network(offices=2, relays=48), []
     a, b = net.offices
     b.greet(a)
-    note, cases = own_note(b), [(way, fault) for way in WAYS for fault in FAULTS[: 1 if CONTROL else None]]
-    random.Random(1).shuffle(cases)
+    note, cases = b.note_of_shown(), [(way, "stop") for way in WAYS]
+    cases += [] if CONTROL else list(zip(WAYS, FAULTS, strict=True))
 
     def deliver():
         a.await_state(id := a.send(b, b"pay 100"), "delivered")

@@ -1,4 +1,3 @@
-# Expected to fail: has also reached
 """docs/api.md: "To be sure of the recipient, add the header `Recipient-Id`". A bulletin with that header must be
 refused, or reach only that office. --control: it names the office by `to`.
 """

@@ -42,7 +42,8 @@ impl Bundle {
 
     /// Whether it has any name that begins so. That reads every document.
     pub fn is_filed_within(&self, api: &Api, start: &str) -> Result<bool> {
-        for document in api.office.reader().document_names(&format!("{PREFIX}{start}"))? {
+        let documents = api.office.reader().document_names(&format!("{PREFIX}{start}"))?;
+        for document in documents {
             if Self::load(api, &document[PREFIX.len()..])?.is_some_and(|filed| filed.id == self.id) {
                 return Ok(true);
             }

@@ -23,7 +23,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
     office.delete(&format!("/v1/bulletins/{settled}")).json(200);
     // Any sweep erases the claims, also that of the first start.
     let lasting = records_of_bulletins(&network, &mut office).into_iter().filter(|name| !name.ends_with("/claim"));
-    assert_eq!(lasting.count(), 7, "three for each, and one for the cancel");
+    assert_eq!(lasting.count(), 9, "four for each, and one for the cancel");
     office.with_store(&network, |store| {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(7 * 24)));
         let mut commit = store.begin().unwrap();
@@ -32,7 +32,7 @@ fn a_bulletins_record_goes_once_the_history_has_forgotten_its_messages() {
         store.set_clock(Clock::stopped_at(store.now() + Duration::from_hours(50)));
         while store.prune(store.now()).unwrap() {}
     });
-    eventually("only the other's are left", || records_of_bulletins(&network, &mut office).len() == 3);
+    eventually("only the other's are left", || records_of_bulletins(&network, &mut office).len() == 4);
     office.get(&format!("/v1/bulletins/{waiting}")).json(200);
 }
 

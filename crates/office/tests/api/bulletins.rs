@@ -106,14 +106,13 @@ fn repeats_at_the_same_moment_leave_no_office_out_of_the_report() {
     let mut network = Network::start(SAFE_FLEET);
     let office = network.office(0);
     let sites = Vec::from_iter((0..8).map(|n| format!("site{n}")));
-    let send =
-        |query: &str| office.post(&format!("/v1/bulletins{query}"), &[("Idempotency-Key", "curfew")], b"a").json(202);
+    let send = || office.post("/v1/bulletins", &[("Idempotency-Key", "curfew")], b"a").json(202);
     sites.iter().for_each(|site| enrol(&mut network, &office, [format!("old {site}")].into_iter(), site));
-    let first = send("");
-    sites.iter().for_each(|site| enrol(&mut network, &office, [format!("new {site}")].into_iter(), site));
+    let first = send();
     std::thread::scope(|scope| {
         for site in &sites {
-            scope.spawn(|| assert_eq!(send(&["?site=", site].concat())["id"], first["id"]));
+            enrol(&mut network, &office, [format!("new {site}")].into_iter(), site);
+            (0..8).for_each(|_| _ = scope.spawn(|| assert_eq!(send()["id"], first["id"])));
         }
     });
     assert_eq!(report(&office, &first)["counts"], json!({"waiting": 2 + 2 * sites.len()}));
@@ -177,14 +176,17 @@ fn a_conflict_names_no_mail_of_a_channel_that_the_token_cannot_open() {
     let office = network.office(0);
     enrol(&mut network, &office, ["Gao".into()].into_iter(), "Sahel");
     enrol(&mut network, &office, ["Goma".into()].into_iter(), "Kivu");
-    let (key, old) = (&[("Idempotency-Key", "k")], office.scoped("app", &[Right::Send], &["pay"]));
+    let old = office.scoped("app", &[Right::Send], &["pay"]);
+    let key = |first| [("Idempotency-Key", first)];
     let tries = [("messages?to=Gao", "messages?to=Nowhere"), ("bulletins?site=Sahel", "bulletins?site=Kivu")];
-    let ids = tries.map(|(first, _)| text(&old.post(&format!("/v1/{first}&channel=pay"), key, b"").json(202)["id"]));
+    let ids =
+        tries.map(|(first, _)| text(&old.post(&format!("/v1/{first}&channel=pay"), &key(first), b"").json(202)["id"]));
     for (channel, is_told) in [("pay", true), ("stock", false)] {
         office.tokens().revoke("app").unwrap();
         let new = office.scoped("app", &[Right::Send], &[channel]);
-        for ((_, second), id) in tries.iter().zip(&ids) {
-            let words = text(&new.post(&format!("/v1/{second}&channel={channel}"), key, b"").json(409)["message"]);
+        for ((first, second), id) in tries.iter().zip(&ids) {
+            let words =
+                text(&new.post(&format!("/v1/{second}&channel={channel}"), &key(first), b"").json(409)["message"]);
             assert_eq!(words.contains(id) || words.contains("Gao"), is_told, "{words}");
         }
     }
@@ -218,4 +220,12 @@ fn with_no_relay_to_confirm_the_roster_only_a_bulletin_to_all_is_accepted() {
     office.unchecked_call("POST", &format!("{path}/send"), &[], version.to_string().as_bytes()).error(503, "busy");
     assert!(office.list("/v1/messages").is_empty());
     office.post("/v1/bulletins", &[], b"").json(202);
+}
+
+#[test]
+fn a_bulletin_that_names_one_recipient_is_refused() {
+    let network = Network::start(SAFE_FLEET);
+    let office = network.office(0);
+    office.post("/v1/bulletins", &[("Recipient-Id", "1")], b"for one office").error(400, "bad_request");
+    assert!(office.list("/v1/messages").is_empty());
 }

@@ -12,6 +12,7 @@ mod channels;
 mod crowding;
 mod delivering;
 mod keeping;
+mod keys;
 mod large_files;
 mod outbox;
 mod page;

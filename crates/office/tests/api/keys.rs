@@ -1,0 +1,40 @@
+//! An idempotency key names one request, of whatever kind.
+
+use crate::harness::{Network, SAFE_FLEET, multipart};
+use splitmesh_api::Right;
+
+#[test]
+fn under_a_used_key_any_request_is_its_repeat_or_is_refused() {
+    let network = Network::start(SAFE_FLEET);
+    let office = network.office(0);
+    let scoped = office.scoped("payroll", &[Right::Send], &["default"]);
+    // Those with the same number are the same request.
+    let requests = [
+        (0, "messages?to=office-1", &["a"][..]),
+        (0, "batch?to=office-1", &["a"]),
+        (1, "messages?to=office-1", &["b"]),
+        (2, "batch?to=office-2", &["a"]),
+        (3, "batch?to=office-1", &["a", "b"]),
+        (4, "batch?to=office-1", &["a", "c"]),
+        (5, "batch?to=office-1", &["a", "b", "c"]),
+        (6, "batch?to=office-2", &["a", "b"]),
+        (7, "bulletins", &["a"]),
+        (8, "bulletins", &["b"]),
+    ];
+    let pairs = requests.iter().flat_map(|first| requests.iter().map(move |second| (first, second)));
+    for (key, (first, second)) in pairs.enumerate() {
+        let (client, key) = (if key % 3 == 0 { &scoped } else { &*office }, key.to_string());
+        let send = |&(_, path, bodies): &(u8, &str, &[&str])| {
+            let parts = multipart(bodies.iter().map(|body| ("", body.as_bytes().to_vec())));
+            let body = if path.starts_with("batch") { &parts } else { bodies[0].as_bytes() };
+            let headers = [("Idempotency-Key", &*key), ("Content-Type", "multipart/form-data; boundary=cut-here")];
+            client.post(&format!("/v1/{path}"), &headers, body)
+        };
+        let newest = || office.list("/v1/messages?order=newest&limit=1")[0]["id"].clone();
+        send(first).json(202);
+        assert_eq!(client.get(&format!("/v1/messages?key={key}")).json(200)["messages"].as_array().unwrap().len(), 1);
+        let before = newest();
+        assert_eq!(send(second).status, if first.0 == second.0 { 202 } else { 409 }, "{second:?} after {first:?}");
+        assert_eq!(newest(), before, "{second:?} after {first:?}");
+    }
+}

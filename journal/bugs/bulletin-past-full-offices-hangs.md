@@ -1,6 +1,6 @@
 # A bulletin that must leave many offices out runs for minutes, writes tens of gigabytes, and stops other sends
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "`left_out` names the offices for which the outbox holds all that it may", and the API's limits "keep one client from holding up another" (docs/api.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `accept_where_room` in `crates/api/src/outbox/bulletins.rs` drops one recipient for each refusal and then tries the whole command again. Each try stores the body at its holders and logs all drafts that are left. It keeps 8 MiB of the 9 MiB for large bodies meanwhile, and a keyed one also keeps the lock of all keyed bulletins. The page's bulletins use the same loop.
 
-**Fix to try.** Have `Demand::judge` name all full recipients in one refusal, or leave them out inside the command.
+**Fix.** One refusal names every recipient that has no room, so a bulletin takes two tries however many it leaves out.
 
 **Test.** `bulletin_past_full_offices_hangs.py`

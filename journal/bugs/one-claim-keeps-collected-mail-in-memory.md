@@ -1,6 +1,6 @@
 # After one claim, an idle office keeps 200 MB for mail that is long collected
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+**Fixed.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `memory_mb` is 40, and "Leave 40 MB of headroom" (README).
 
@@ -10,6 +10,8 @@
 
 **Cause.** The first claim subscribes `Index` (`crates/api/src/inbox/claim/index.rs`) to `inbox_events`, and only a later claim reads from it. The channel keeps 256 commits, each with a whole `Change` for every message (`crates/node/src/runtime/signals.rs`).
 
-**Fix to try.** Drop the receiver when no claim has come for some seconds, or bound the channel by events.
+**Fix.** The index stops listening once no claim has used it for 2 s and over four commits wait for it.
+
+**Cost.** The next claim then reads the table of queues afresh.
 
 **Test.** `one_claim_keeps_collected_mail_in_memory.py`

@@ -6,7 +6,7 @@
 
 **Cause.** A lease ended with the incarnation that had granted it. And `recv` let its command go on whatever became of the lease.
 
-**Fix.** Leases, delays and claims' keys were already stored in running time, which goes on from one start to the next. So they simply stay in force. One that ends implausibly far ahead counts as over, in case a repair has lost the clock. Turns still end, since their connections do.
+**Fix.** Leases, delays and claims' keys were already stored in running time, which goes on from one start to the next. So they simply stay in force. One that ends implausibly far ahead counts as over, in case a repair has lost the clock. Turns still end, since their connections do. So does a lease that an earlier version granted, as that version promised: the first try revived those, which two tests of upgrades caught.
 
 `recv --exec` kills its command when `extend` gives 409. At a member it does so too when no extension has been confirmed for nearly a lease, since the others may go on without that member. An office of one machine that is down gives the mail to nobody, so there the command goes on.
 

@@ -78,11 +78,11 @@ impl Error {
                 Code::OutboxFull,
                 "this token's part of the outbox is full: wait for recipients to collect some, cancel some, or make a token with a larger `--outbox-mb`",
             ),
-            Failure::Refused(Refusal::RecipientFull(to)) => Self::new(
+            Failure::Refused(Refusal::RecipientFull(to, _)) => Self::new(
                 Code::OutboxFull,
                 format!("the outbox holds all that it may for {}: {advice}", office.office_name(to)),
             ),
-            Failure::Refused(Refusal::TooManyChannels(to)) => Self::new(
+            Failure::Refused(Refusal::TooManyChannels(to, _)) => Self::new(
                 Code::OutboxFull,
                 format!(
                     "{MAX_CHANNELS} channels of that priority have uncollected mail for {}: use one of those, or wait",

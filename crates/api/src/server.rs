@@ -84,6 +84,7 @@ impl Server {
         runtime.spawn(health::report(api.clone()));
         runtime.spawn(room::watch(api.clone()));
         runtime.spawn(crate::inbox::old_pieces::join(api.clone()));
+        runtime.spawn(crate::inbox::claim::stop_listening_when_idle(api.clone()));
         runtime.spawn(crate::inbox::rereading::run(api.clone()));
         let own = api.clone();
         runtime.spawn(async move { own.office.shown.check_inherited(&own.office).await });

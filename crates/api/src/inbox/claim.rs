@@ -10,7 +10,7 @@ mod release;
 mod unanswered;
 
 pub use extend::extend;
-pub use index::Index;
+pub use index::{Index, stop_listening_when_idle};
 pub use release::release;
 
 use super::parts::Part;

@@ -91,7 +91,7 @@ async fn step(api: &Api, number: u64, step: TurnStep) -> Result<bool> {
 }
 
 fn holder(api: &Api) -> Result<Option<u64>> {
-    let is_running = |lease: &Lease| lease.is_running_turn(api.office.incarnation, leases::now(api));
+    let is_running = |lease: &Lease| lease.is_running(api.office.incarnation, leases::now(api));
     Ok(api.office.reader().lease(&LeaseKey::Turn)?.filter(is_running).map(|lease| lease.claim))
 }
 

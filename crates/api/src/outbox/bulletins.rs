@@ -416,11 +416,12 @@ pub async fn accept_where_room(
     let (memory, mut left_out) = (Arc::new(memory), Vec::new());
     let admissions = loop {
         match api.office.accept(drafts.clone(), staged, provided.clone(), memory.clone()).await? {
-            Err(Failure::Refused(Refusal::RecipientFull(to) | Refusal::TooManyChannels(to)))
-                if drafts.iter().any(|draft| draft.to != to) =>
+            Err(Failure::Refused(Refusal::RecipientFull(first, later) | Refusal::TooManyChannels(first, later)))
+                if BTreeSet::from_iter(drafts.iter().map(|draft| draft.to)).len() > 1 + later.len() =>
             {
-                drafts.retain(|draft| draft.to != to);
-                left_out.push(to);
+                let full = BTreeSet::from_iter(later.into_iter().chain([first]));
+                drafts.retain(|draft| !full.contains(&draft.to));
+                left_out.extend(full);
             }
             outcome => break outcome.map_err(|failure| Error::refused(failure, &api.office))?,
         }

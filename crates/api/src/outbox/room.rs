@@ -157,8 +157,8 @@ impl OutboxRoom {
             Err(Failure::Refused(
                 refusal @ (Refusal::OutboxFull
                 | Refusal::AccountFull { .. }
-                | Refusal::RecipientFull(_)
-                | Refusal::TooManyChannels(_)),
+                | Refusal::RecipientFull(..)
+                | Refusal::TooManyChannels(..)),
             )) => {
                 let cause = Error::refused(Failure::Refused(refusal.clone()), office).message;
                 let messages = office.reader().totals().map_or(0, |totals| counted_messages(office, &totals.header));

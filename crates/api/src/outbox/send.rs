@@ -94,7 +94,12 @@ pub struct Addressed {
 
 impl Addressed {
     pub async fn by(api: &Api, access: &Access, options: Options, headers: &HeaderMap) -> Result<Self> {
-        let key = idempotency_key(headers)?.map(|key| key_to_send_under(api, access, key)).transpose()?;
+        let filed = |key| match key_to_send_under(api, access, key) {
+            // Damage to other requests' records must not refuse this one. The commit judges its own key.
+            Err(error) if matches!(error.error, Code::Corrupt | Code::Internal) => message_key(api, access, key),
+            filed => filed,
+        };
+        let key = idempotency_key(headers)?.map(filed).transpose()?;
         let name = options.to.clone().unwrap_or_default();
         let to = match text(headers, RECIPIENT_ID)? {
             Some(id) => recipient_by_id(api, &id)?,

@@ -8,7 +8,7 @@ impl Office {
         let peers = match *refusal {
             Refusal::KeyConflict(_) | Refusal::NoSuchUpload | Refusal::WrongOffset => return,
             Refusal::TooLarge | Refusal::NeverFits | Refusal::TooManyUploads | Refusal::UploadAccepted(_) => return,
-            Refusal::RecipientFull(to) | Refusal::TooManyChannels(to) => {
+            Refusal::RecipientFull(to, _) | Refusal::TooManyChannels(to, _) => {
                 Vec::from_iter(self.conversations.get(to).map(|_| to))
             }
             _ if self.now < self.agenda.may_ask_all_at => return,

@@ -170,6 +170,7 @@ impl Demand {
         {
             return Ok(Err(Refusal::OutboxFull));
         }
+        let mut refusal = None;
         for (to, (new, streams)) in by_recipient {
             let backlog = tables.backlog(to);
             let overflows = |used: Amount, part: fn(u64) -> u64| {
@@ -182,18 +183,32 @@ impl Demand {
             if overflows(counted().map(|(_, amount)| *amount).sum(), |limit| limit)
                 || account != Account::OFFICE && own.messages > 0 && overflows(own, |limit| limit - limit / 8)
             {
-                return Ok(Err(Refusal::RecipientFull(to)));
+                refuse_also(&mut refusal, to, Refusal::RecipientFull);
+                continue;
             }
             let idle =
                 channels_to_forget(backlog, &streams).filter(|idle| idle.is_empty() || spares == Spares::GiveWay);
-            let Some(idle) = idle else { return Ok(Err(Refusal::TooManyChannels(to))) };
+            let Some(idle) = idle else {
+                refuse_also(&mut refusal, to, Refusal::TooManyChannels);
+                continue;
+            };
             for stream in idle {
                 let queues = backlog.queues_of(stream);
                 giving_way.extend(queues.map(|(incarnation, _)| QueueId { peer: to, stream, incarnation }));
             }
         }
+        if let Some(refusal) = refusal {
+            return Ok(Err(refusal));
+        }
         let disk = bytes + messages * super::PARITY_BYTES + tables.room_for_keys(to_key);
         Ok(tables.lacks_room(disk)?.map_or(Ok(giving_way), |cause| Err(Refusal::NoRoom(cause))))
+    }
+}
+
+fn refuse_also(refusal: &mut Option<Refusal>, to: OfficeId, as_first: fn(OfficeId, Vec<OfficeId>) -> Refusal) {
+    match refusal {
+        Some(Refusal::RecipientFull(_, later) | Refusal::TooManyChannels(_, later)) => later.push(to),
+        _ => *refusal = Some(as_first(to, Vec::new())),
     }
 }
 

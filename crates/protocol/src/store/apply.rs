@@ -21,6 +21,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
     Ok(changes)
 }
 
+#[allow(clippy::too_many_lines, reason = "it has an arm for each command")]
 fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) -> Result<Vec<Change>, T::Error> {
     match command {
         Command::Accept(drafts) => return accept::accept(tables, context, drafts, Spares::Stay),

@@ -68,7 +68,7 @@ pub struct Decision {
 
 impl Decision {
     pub fn stands(&self, living: Incarnation, now: Time) -> bool {
-        is_ahead(self.until, self.incarnation == living, now)
+        is_ahead((self.incarnation, self.until), living, now)
     }
 }
 
@@ -96,7 +96,7 @@ pub fn claim<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Res
         if claim.is_keyed && (!granted.is_empty() || claim.candidates.is_empty()) {
             let (until, queues) = (context.now + claim.lease, granted.iter().map(|(queue, _)| queue.clone()).collect());
             decided.0.drain(..decided.0.len().saturating_sub(KEYS_IN_A_ROW - 1));
-            decided.0.push(Decision { claim: claim.id, incarnation: context.incarnation, until, queues });
+            decided.0.push(Decision { claim: claim.id, incarnation: ends_with(tables, context), until, queues });
             is_changed = true;
         }
         changes.extend(granted.into_iter().map(|(queue, lease)| Change::Leased(queue, Some(lease))));
@@ -125,7 +125,7 @@ fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<
         let last = if goes_alone { head } else { *last };
         let lease = Lease {
             claim: claim.id,
-            incarnation: context.incarnation,
+            incarnation: ends_with(tables, context),
             until: Some(context.now + claim.lease),
             holder: claim.holder.clone(),
             member: claim.member,
@@ -140,6 +140,10 @@ fn grant<T: Tables>(tables: &mut T, context: &Context, claim: &Claim) -> Result<
         }
     }
     Ok(granted)
+}
+
+fn ends_with<T: Tables>(tables: &T, context: &Context) -> Incarnation {
+    if tables.replays_earlier_version() { context.incarnation } else { Lease::LASTING }
 }
 
 fn delete_finished<T: Tables>(tables: &mut T, finished: &[(InboxQueue, u64)]) -> Result<Vec<Change>, T::Error> {
@@ -160,7 +164,7 @@ pub fn end<T: Tables>(tables: &mut T, context: &Context, ends: &[LeaseEnd]) -> R
             continue;
         };
         // A worker whose lease has lapsed, or was lost in a restore, must not end the next worker's.
-        let had_no_late_worker = message.order > lease.lapsed_through && message.stored_by == lease.incarnation;
+        let had_no_late_worker = message.order > lease.lapsed_through && message.stored_by == context.incarnation;
         let is_callers = (holder.is_none() || *holder == lease.holder)
             && claim.map_or(had_no_late_worker, |claim| claim == lease.claim);
         if is_callers && lease.holds(message.order, context.incarnation, context.now) {

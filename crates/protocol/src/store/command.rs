@@ -567,8 +567,9 @@ pub enum Refusal {
     AccountFull {
         by_bytes: bool,
     },
-    RecipientFull(OfficeId),
-    TooManyChannels(OfficeId),
+    /// Each of these two also names the later recipients that either would refuse.
+    RecipientFull(OfficeId, Vec<OfficeId>),
+    TooManyChannels(OfficeId, Vec<OfficeId>),
     /// With the tables' own words.
     NoRoom(String),
     /// It has expired or been abandoned.

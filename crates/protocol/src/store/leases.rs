@@ -24,7 +24,7 @@ pub enum LeaseKey {
 pub struct Lease {
     /// The id of the claim that took it, or the number of the turn.
     pub claim: u64,
-    /// The one that granted it.
+    /// The lease ends with this incarnation, as a turn does and as any lease did before version 0.7. Or [`Self::LASTING`].
     pub incarnation: Incarnation,
     /// In running time. `None` once it has been released with no delay.
     pub until: Option<Time>,
@@ -43,20 +43,16 @@ pub struct Lease {
 impl Lease {
     /// The `claim` of one that was released with a delay. It keeps its mail from every worker until it runs out.
     pub const DELAY: u64 = u64::MAX;
+    /// The `incarnation` of a claim's lease, which outlasts a restart as its worker may.
+    pub const LASTING: Incarnation = Incarnation(u64::MAX);
     pub const LONGEST: Time = Time::from_secs(24 * 3600);
 
     pub fn is_released(&self) -> bool {
         self.until.is_none() || self.claim == Self::DELAY
     }
 
-    /// It outlasts a restart, as its worker may.
     pub fn is_running(&self, living: Incarnation, now: Time) -> bool {
-        self.until.is_some_and(|until| is_ahead(until, self.incarnation == living, now))
-    }
-
-    /// A turn ends with its connection, and so with a restart.
-    pub fn is_running_turn(&self, living: Incarnation, now: Time) -> bool {
-        self.incarnation == living && self.is_running(living, now)
+        self.until.is_some_and(|until| is_ahead((self.incarnation, until), living, now))
     }
 
     /// Whether it holds the message of this order in its queue.
@@ -64,9 +60,9 @@ impl Lease {
         order <= self.last && self.is_running(living, now)
     }
 
-    /// The next lease's `lapsed_through`. One that was released has not lapsed.
+    /// The next lease's `lapsed_through`. One that was released, or ended with its office, has not lapsed.
     pub fn lapsed_once_over(&self) -> u64 {
-        self.lapsed_through.max(if self.is_released() { 0 } else { self.last })
+        self.lapsed_through.max(if self.is_released() || self.incarnation != Self::LASTING { 0 } else { self.last })
     }
 
     pub fn attempts_of(&self, order: u64) -> u32 {
@@ -75,8 +71,8 @@ impl Lease {
 }
 
 /// Running time goes on from one incarnation to the next, unless a repair has lost it. That must not hold mail for months.
-pub(super) fn is_ahead(until: Time, is_of_living: bool, now: Time) -> bool {
-    now < until && (is_of_living || until <= now + 2 * Lease::LONGEST)
+pub(super) fn is_ahead((incarnation, until): (Incarnation, Time), living: Incarnation, now: Time) -> bool {
+    [living, Lease::LASTING].contains(&incarnation) && now < until && until <= now + 2 * Lease::LONGEST
 }
 
 fn attempts_of(attempts: &[(u64, u32)], order: u64) -> u32 {
@@ -104,7 +100,7 @@ pub fn turn<T: Tables>(tables: &mut T, context: &Context, number: u64, step: Tur
     let (stored, incarnation) = (tables.lease(&LeaseKey::Turn)?, context.incarnation);
     let is_own = stored.as_ref().is_some_and(|lease| lease.claim == number);
     let until = match step {
-        TurnStep::Take(time) if is_own || stored.is_none_or(|it| !it.is_running_turn(incarnation, context.now)) => {
+        TurnStep::Take(time) if is_own || stored.is_none_or(|it| !it.is_running(incarnation, context.now)) => {
             Some(time)
         }
         TurnStep::Renew(time) if is_own => Some(time),

@@ -64,7 +64,7 @@ fn one_recipient_cannot_fill_the_outbox_and_a_batch_is_all_or_none() {
     store.limits.outbox = store::Limits { messages: 5, messages_per_recipient: 3, ..LIMITS.outbox };
     let to_other = |n| Draft { to: OfficeId(3), ..draft(n) };
     let sent = accept_new(&mut store, 0..2);
-    assert_eq!(accept(&mut store, &[draft(2), draft(3)]).err(), Some(Refusal::RecipientFull(PEER)));
+    assert_eq!(accept(&mut store, &[draft(2), draft(3)]).err(), Some(Refusal::RecipientFull(PEER, Vec::new())));
     assert_eq!(store.totals().header.outbox_messages, 2);
     assert!(accept(&mut store, &[draft(2), to_other(10), to_other(11)]).is_ok());
     assert_eq!(accept(&mut store, &[to_other(12)]).err(), Some(Refusal::OutboxFull));
@@ -77,7 +77,7 @@ fn one_recipient_cannot_fill_the_outbox_and_a_batch_is_all_or_none() {
     store.limits.outbox = store::Limits { bytes_per_recipient: 10, ..LIMITS.outbox };
     assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::NeverFits));
     store.limits.outbox.bytes_per_recipient = draft(4).content.body.len() as u64;
-    assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::RecipientFull(PEER)));
+    assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::RecipientFull(PEER, Vec::new())));
 }
 
 #[test]

@@ -22,11 +22,17 @@ use tokio::sync::watch;
 const MOST_ARRIVALS: usize = 16_384;
 /// A member counts as having workers for so long after it has granted a lease.
 const CLAIMING_FOR: Duration = Duration::from_secs(1);
+/// While it listens, the latest commits' events stay in memory until a claim reads them.
+const LISTENING_FOR: Duration = Duration::from_secs(2);
+/// A slow worker's own must not have the table read afresh for each claim.
+const FEW_COMMITS: usize = 4;
 
 pub struct Index {
     pub(super) queues: Queues,
     /// `None` until the first claim, and when the table must be read afresh.
     events: Option<Receiver<Vec<Change>>>,
+    /// Whether a claim has used it since [`stop_listening_when_idle`] last looked.
+    is_in_use: bool,
     /// A member's store changes with no events before its office starts, and while it is outside the view.
     view: Option<watch::Receiver<ViewState>>,
     /// The order of the last arrival that the table has.
@@ -40,11 +46,12 @@ pub struct Index {
 impl Index {
     pub fn new(office: &Handle) -> Self {
         let (queues, view) = (Queues::new(office.incarnation), office.peers.as_ref().map(|it| it.view_state.clone()));
-        Self { queues, events: None, view, arrived: 0, grants: BTreeMap::new(), left: None }
+        Self { queues, events: None, is_in_use: false, view, arrived: 0, grants: BTreeMap::new(), left: None }
     }
 
     pub(super) fn current(api: &Api) -> Result<MutexGuard<'_, Self>> {
         let mut index = api.claims.lock();
+        index.is_in_use = true;
         index.refresh(api).map(|()| index)
     }
 
@@ -125,6 +132,16 @@ impl Index {
         let leases = reader.leases()?.into_iter().filter_map(of_queue).collect();
         self.queues.replace(heads.map(|(order, queue)| (queue, order)).collect(), leases);
         Ok(events)
+    }
+}
+
+pub async fn stop_listening_when_idle(api: std::sync::Arc<Api>) {
+    loop {
+        tokio::time::sleep(LISTENING_FOR).await;
+        let mut index = api.claims.lock();
+        if !std::mem::take(&mut index.is_in_use) {
+            index.events.take_if(|events| events.len() > FEW_COMMITS);
+        }
     }
 }
 

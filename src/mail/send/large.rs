@@ -7,7 +7,7 @@ use crate::output;
 use anyhow::{Context, Result, bail};
 use splitmesh_api::{Code, Message, Receipt, State};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 /// Long enough for the office to restart.

@@ -2,7 +2,7 @@
 
 Single sends, batches and bulletins each filed a client's key under names of their own. So one key could serve three requests, and each part of a batch lapsed by itself.
 
-**A batch's first part has the key itself.** The store then decides between a batch and a single send in one commit, and a batch of one part is the same request as a single send. A key that 0.6 filed for a batch still counts while it is in force.
+**A batch's first part has the key itself.** The store then decides between a batch and a single send in one commit, and a batch of one part is the same request as a single send. A key that 0.6 filed for a batch still counts for that batch's repeat.
 
 **Each part's fingerprint covers all the parts.** So any part that is still in force shows that the whole request is the same. One commit numbers a batch in a row, so the other ids come from the history. If that has forgotten some, the repeat gets 409 and sends nothing. An unsettled part still goes to the store as a repeat, so that the answer rests on a commit as before.
 
@@ -12,10 +12,10 @@ Single sends, batches and bulletins each filed a client's key under names of the
 
 - A record for each keyed batch, as bulletins have, would add a commit to the busiest path.
 - Filing every part under the key itself would keep it in force to the last part for any kind of request. But the store takes equal keys in one command for repeats, so that needs a new command that carries content.
-- Reading each key once, before anything else, was tried and taken back. With `Recipient-Id` the commit is the first to read the key's row, and the tests of damaged rows rely on that to reach the commit. A single send therefore also goes on if the look for other requests meets damage.
+- Reading each key once, before anything else, was tried and taken back. With `Recipient-Id` the commit is the first to read the key's row, and the tests of damaged rows rely on that to reach the commit. A single send therefore does not look for the key of a batch from 0.6, and goes on if the look for a bulletin meets damage.
 
 ## Cost, and what is left
 
-Each new key takes two more reads. A program that gave one key to a batch and to other mail now gets 409.
+Each new key takes one more read, and a batch's two. A program that gave one key to a batch and to other mail now gets 409.
 
 A bulletin and another send that come at the same moment under one key can both be accepted. And a day after a batch's *first* message has settled, only a repeat of the batch finds its key: `?key=` and a single send do not: [that bug is open](bugs/key-lapses-with-a-batchs-first-part.md).

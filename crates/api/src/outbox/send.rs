@@ -94,12 +94,7 @@ pub struct Addressed {
 
 impl Addressed {
     pub async fn by(api: &Api, access: &Access, options: Options, headers: &HeaderMap) -> Result<Self> {
-        let filed = |key| match key_to_send_under(api, access, key) {
-            // Damage to other requests' records must not refuse this one. The commit judges its own key.
-            Err(error) if matches!(error.error, Code::Corrupt | Code::Internal) => message_key(api, access, key),
-            filed => filed,
-        };
-        let key = idempotency_key(headers)?.map(filed).transpose()?;
+        let key = idempotency_key(headers)?.map(|key| key_of_single(api, access, key)).transpose()?;
         let name = options.to.clone().unwrap_or_default();
         let to = match text(headers, RECIPIENT_ID)? {
             Some(id) => recipient_by_id(api, &id)?,
@@ -271,7 +266,11 @@ pub async fn batch(
         let in_part = |error: Error| error.in_part(index);
         let options = part_options(&part, defaults.clone()).map_err(in_part)?;
         let key = part_key(&part, batch_key, index).map_err(in_part)?;
-        let look_up = if batch_key.is_some() && index > 0 { message_key } else { key_to_send_under };
+        let look_up = match (batch_key, index) {
+            (None, _) => key_of_single,
+            (_, 0) => key_of_batch,
+            _ => message_key,
+        };
         let key = key.map(|key| look_up(&api, &access, &key)).transpose()?;
         let name = options.to.clone().unwrap_or_default();
         let to = if let Some(id) = text(&part, RECIPIENT_ID).map_err(in_part)? {
@@ -531,13 +530,25 @@ pub fn request_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
     }
 }
 
-/// Refuses one that a bulletin has.
-fn key_to_send_under(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
-    let filed = request_key(api, access, key)?;
-    if bulletins::sent_under(api, access, key)?.is_some() && known_use(api, &filed)?.is_none() {
+fn check_no_bulletin_has(api: &Api, access: &Access, key: &[u8]) -> Result<()> {
+    // Before version 0.7, other mail could have the same key.
+    if bulletins::sent_under(api, access, key)?.is_some() && known_use(api, &request_key(api, access, key)?)?.is_none()
+    {
         return Err(Error::new(Code::IdempotencyConflict, "the idempotency key has sent a bulletin"));
     }
-    Ok(filed)
+    Ok(())
+}
+
+fn key_of_single(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    match check_no_bulletin_has(api, access, key) {
+        Err(error) if error.error == Code::IdempotencyConflict => Err(error),
+        // Damage to other requests' records must not refuse this one. The commit judges its own key.
+        _ => message_key(api, access, key),
+    }
+}
+
+fn key_of_batch(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+    check_no_bulletin_has(api, access, key).and_then(|()| request_key(api, access, key))
 }
 
 fn boundary(headers: &HeaderMap) -> Result<String> {

@@ -476,3 +476,26 @@ fn mail_that_a_mailbox_takes_after_its_recipients_power_cut_is_not_marked() {
     assert_eq!(marks, [false; 15]);
     assert_no_breach(&mut sim);
 }
+
+#[test]
+fn a_replay_after_a_rollback_that_no_relay_remembers_is_marked() {
+    let mut sim = recipient_away(&workload());
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+    let row = sim.send(SENDER, RECIPIENT, 1_000);
+    await_held(&mut sim, &[row]);
+    shift(&mut sim, RECIPIENT, minutes(1));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    for relay in 0..72 {
+        act(&mut sim, [Action::Leave { relay }]);
+        sim.replace(relay).unwrap();
+        sim.run_for(seconds(5));
+    }
+    act(&mut sim, [Action::Restore { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
+    sim.run_for(minutes(2));
+    sim.replay_parcel(MAILBOX, Some(0));
+    sim.run_for(minutes(2));
+    let shown = ["shown again, and marked", "replayed unmarked to a folder that was copied back"];
+    let [marked, unmarked] = shown.map(|how| count_of(&sim, how));
+    assert_eq!(marked + unmarked, 1);
+    assert_eq!(unmarked, 0, "it comes again with no mark");
+}

@@ -1,6 +1,6 @@
 # `key adopt` refuses the member's data that the guide says it takes
 
-**Open.** Found by an independent tester (a model). 0.6.0 has the same check.
+Found by an independent tester (a model). 0.6.0 has the same check.
 
 **Promise.** "For an office of several members, use a backup, since one member's `data` may lack mail. If there is none, move `data/group` aside, and `key adopt` takes what that member has" (docs/encryption.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `rekey` (crates/store/src/rebuild/rekey.rs) fails with `ONLY_A_PART` at the first blob that only others hold. Moving the log aside lifts only `refuse_if_behind`.
 
-**Fix to try.** With no log beside it, or under a `--lose-mail`, copy such a blob as damaged, as is done for one with no copies, and count them. Or else have the guide say that this works only for a member that holds everything.
+**Fix.** `key adopt` copies such a blob as damaged, and says how many there were. The refusal stays only for a start that finds a member's store with no seat and no log, which may be an accident.
 
 **Test.** `adopt_refuses_one_members_data.py`

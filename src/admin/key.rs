@@ -204,8 +204,11 @@ pub fn run(command: Command) -> Result<Report> {
             Ok(Report::new(&key, json!({ "recovery_key": key })))
         }
         Command::Adopt { holder: Holder { dir }, recovery_key } => {
-            office::adopt(&Folder::at(dir), &folder::read_recovery_key(&recovery_key)?)
+            let lacking = office::adopt(&Folder::at(dir), &folder::read_recovery_key(&recovery_key)?)
                 .context("cannot take over the data")?;
+            if lacking > 0 {
+                remark!("Only other members had {lacking} bodies, keys or drafts, which now read as damaged.");
+            }
             done("The data is now encrypted for this office's key alone. The office can be started.")
         }
     }

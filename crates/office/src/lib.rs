@@ -328,12 +328,14 @@ pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::Repaired> {
     Ok(repaired)
 }
 
-/// Takes over the data folder of a former key.
-pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<()> {
+/// Takes over the data folder of a former key. Says how many bodies, keys and drafts only other members had.
+pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<u64> {
+    let mut lacking = 0;
     change_data(folder, "the recovery key is not this data's", |dir, owner, key| {
-        store::rekey(dir, owner, key, recovery_key)?;
+        lacking = store::rekey(dir, owner, key, recovery_key)?;
         Ok(ShareFiles::erase_all(dir)?)
-    })
+    })?;
+    Ok(lacking)
 }
 
 fn change_data(

@@ -25,6 +25,9 @@ use std::path::Path;
 /// A file that waits in the folder of an office whose key is new, until its first store is made.
 pub const FIRST_STORE_MARK: &str = "first";
 
+const ONLY_A_PART: &str = "this is one member's store, and other members hold some of its mail: put its `member.toml` \
+                           back, or restore a backup. Failing both, `splitmesh key adopt` takes what it has";
+
 impl Store {
     /// Opens the store in `dir`, or creates one. An existing store opens on a full disk, unless it needs upgrading.
     pub fn open(
@@ -36,6 +39,10 @@ impl Store {
     ) -> Result<(Self, Stored)> {
         let mut db = Self::connect(dir, owner, key, Opener::Office, group_log::refuse_if_behind)?;
         if db.has_blobs()? {
+            // A log that has passed the check above shows that there is no other member.
+            if !group_log::folder(dir).try_exists()? && db.count_held_elsewhere()? > 0 {
+                return Err(Error::Backup(ONLY_A_PART.into()));
+            }
             drop(db);
             rekey(dir, owner, key, key)?;
             db = Self::connect(dir, owner, key, Opener::Office, group_log::refuse_if_behind)?;

@@ -1,4 +1,3 @@
-# Expected to fail: `key adopt` takes nothing
 """docs/encryption.md, for the successor of an office of members: if there is no backup, "move `data/group` aside, and
 `key adopt` takes what that member has". The office had five members, so each holds only some of the mail.
 
@@ -18,8 +17,7 @@ def test():
     hub, field = net.offices
     net.ready()
     field.stop()
-    for number, member in enumerate(net.members * 5):
-        member.insist(field, b"note %d" % number)
+    sent = [member.insist(field, b"note %d" % number) for number, member in enumerate(net.members * 5)]
     for member in net.members:
         member.stop()
     survivor = min(net.members, key=lambda member: (member.data / "bodies").stat().st_size)
@@ -34,6 +32,11 @@ def test():
     done = successor.cli("key adopt", "--recovery-key", recovery)
     if done.returncode:
         return f"`key adopt` takes nothing: {done.err}"
+    if not CONTROL and "read as damaged" not in done.err:
+        return f"it does not say what is lacking: {done.err}"
+    successor.start()
+    if unknown := [id for id in sent if not successor.message(id)]:
+        return f"the successor does not know {unknown}"
 
 
 run(test)

@@ -106,7 +106,7 @@ fn a_damaged_body_in_the_inbox_is_fetched_again() {
     let (sender, recipient) = (network.office(0), network.office(1));
     let sent: Vec<_> = (0..3).map(|n| sender.send("office-1", &noise(n, 10_000))).collect();
     sender.await_state(&sent[2], "delivered");
-    flip_a_bit_in_the_first_body(&recipient);
+    spoil_the_first_body(&recipient);
 
     for (n, id) in (0..).zip(&sent) {
         let path = format!("/v1/inbox/{id}");
@@ -125,7 +125,7 @@ fn a_damaged_message_that_is_removed_unread_is_not_called_collected() {
     let id = sender.send("office-1", &noise(0, 10_000));
     sender.await_state(&id, "delivered");
     sender.stop();
-    flip_a_bit_in_the_first_body(&recipient);
+    spoil_the_first_body(&recipient);
     assert_ne!(recipient.get(&format!("/v1/inbox/{id}")).status, 200);
     recipient.delete(&format!("/v1/inbox/{id}")).bytes(204);
 
@@ -133,11 +133,14 @@ fn a_damaged_message_that_is_removed_unread_is_not_called_collected() {
     eventually("the sender hears", || sender.message(&id)["reason"] == "lost_by_recipient");
 }
 
-fn flip_a_bit_in_the_first_body(office: &Office) {
+fn spoil_the_first_body(office: &Office) {
     let bodies = std::fs::File::options().read(true).write(true).open(office.data().join(BODIES)).unwrap();
     let mut byte = [0];
-    bodies.read_exact_at(&mut byte, 100).unwrap();
-    bodies.write_all_at(&[byte[0] ^ 1], 100).unwrap();
+    // The parity would mend one.
+    for at in [100, 4096 + 100] {
+        bodies.read_exact_at(&mut byte, at).unwrap();
+        bodies.write_all_at(&[byte[0] ^ 1], at).unwrap();
+    }
 }
 
 #[test]

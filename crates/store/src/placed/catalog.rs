@@ -33,6 +33,16 @@ impl Database {
         Ok(!self.blobs(0, 1)?.is_empty())
     }
 
+    /// The blobs of which only other members have copies.
+    pub(crate) fn count_held_elsewhere(&self) -> Result<u64> {
+        let (me, mut count) = (self.members()?.unwrap_or_default().0, 0);
+        self.visit_blobs(|blob| {
+            count += u64::from(!blob.copies.is_empty() && blob.offset_at(me).is_none());
+            Ok(())
+        })?;
+        Ok(count)
+    }
+
     pub(crate) fn visit_blobs(&self, mut visit: impl FnMut(Blob) -> Result<()>) -> Result<()> {
         let (sql, params) = ("SELECT row FROM copies ORDER BY address", []);
         database::for_each(self, sql, params, |columns| visit(self.cipher.unseal(blob(columns, 0)?, WHAT)?))

@@ -18,11 +18,9 @@ use splitmesh_protocol::store::EpochState;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-const ONLY_A_PART: &str = "this is one member's store, and other members hold some of its mail: put its `member.toml` \
-                           back, or restore a backup of the office";
-
 /// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does. A member's becomes a plain one.
-pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) -> Result<()> {
+/// Says how many bodies, keys and documents only other members had. Those then read as damaged.
+pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) -> Result<u64> {
     rebuild::resume(dir)?;
     let unchecked = || {
         let db = Database::unlock(database::connect(dir)?, recovery_key)?;
@@ -32,16 +30,13 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
         || Result::Ok(Database::unlock(database::connect(dir)?, key)?.totals()?.header.epoch_state == EpochState::Old);
     let old = match repair::open(unchecked, dir, owner, Opener::Successor) {
         // An earlier call was cut off after the change had happened.
-        Err(Error::WrongKey) if is_adopted().unwrap_or(false) => return group_log::erase(dir),
+        Err(Error::WrongKey) if is_adopted().unwrap_or(false) => return group_log::erase(dir).map(|()| 0),
         old => old?,
     };
     let mut totals = old.totals()?;
     read_live_rows(&old, &totals, drop)?;
     let member = old.members()?.unwrap_or_default().0;
-    old.visit_blobs(|blob| match blob.copies.is_empty() || blob.offset_at(member).is_some() {
-        true => Ok(()),
-        false => Err(Error::Backup(ONLY_A_PART.into())),
-    })?;
+    let lacking = old.count_held_elsewhere()?;
     let bodies = BodyFile::open(dir, old.cipher.clone())?.for_member(dir, member, None)?;
     // Nothing says that this disk is the latest.
     totals.header.epoch_state = EpochState::Old;
@@ -63,7 +58,7 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
         repair::bury_without_ids(&new.db, &mut totals)?;
         Ok(Totals { file: None, space: new.space, ..totals })
     })?;
-    group_log::erase(dir)
+    group_log::erase(dir).map(|()| lacking)
 }
 
 /// Visits the rows of a query that are sound. The others could not be filed under the new key.

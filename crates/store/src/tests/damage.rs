@@ -168,7 +168,7 @@ fn successors(trees: &[&str]) -> impl Iterator<Item = (TempDir, Store, Vec<Messa
             dir = tempfile::tempdir().unwrap();
             restore(&backup, dir.path(), OWNER, &KEY, None).unwrap();
         }
-        (0..if way == 2 { 2 } else { 0 }).for_each(|_| rekey(dir.path(), OWNER, &KEY, &KEY).unwrap());
+        (0..if way == 2 { 2 } else { 0 }).for_each(|_| _ = rekey(dir.path(), OWNER, &KEY, &KEY).unwrap());
         let store = open(dir.path(), 2).unwrap().0;
         (dir, store, sent)
     })

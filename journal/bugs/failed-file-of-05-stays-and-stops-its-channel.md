@@ -10,7 +10,7 @@ Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Cause.** Old pieces have no `piece` in their rows, so `stop_files` (crates/protocol/src/store/outbox.rs) and `drop_unfinished` never see them. `old_pieces::join` leaves an incomplete file for ever, and `Item::require_whole` (src/mail/recv/scan.rs) fails it each time.
 
-**Fix.** The joiner rejects the pieces once as many positions straight after the last have been skipped as the file lacks, and the channel has since gone on. The sender erases its copies when it hears of that. One skipped position alone would not do: it can be a cancelled note between two pieces.
+**Fix.** The joiner rejects the pieces once as many positions straight after the last have been skipped as the file lacks, and the channel has since had [mail of a later version](resent-file-of-05-is-rejected.md). The sender erases its copies when it hears of that. One skipped position alone would not do: it can be a cancelled note between two pieces.
 
 **Left.** Both offices keep the pieces until the next mail of that channel arrives.
 

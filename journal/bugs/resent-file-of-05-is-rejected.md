@@ -1,6 +1,6 @@
 # The upgrade erases part of a file that 0.5 is sending again, and the file reads `delivered`
 
-**Open.** Found by an independent tester (a model). `f7fbb5d2` brought it: the program from before passes.
+Found by an independent tester (a model). `f7fbb5d2` brought it: the program from before passes.
 
 **Promise.** In an upgrade no mail "is lost unless its deadline passes" (CHANGELOG.md). `delivered` means "It is on the recipient's disk" (docs/api.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Reader::has_gap_after` (crates/store/src/tables/old_pieces.rs) takes skipped positions and any later mail for proof that the file can never be whole. But 0.5 can fill such a gap later. The sender's state for the file also overlooks a piece that is `rejected`.
 
-**Fix to try.** Reject only once the channel has mail that its sender accepted after its own upgrade, since no piece can follow that. Have a file with a rejected piece read `failed`.
+**Fix.** It rejects only once the channel has had mail with an origin, which only 0.6 and later give. No piece can follow that in its channel. The wrong guess was that a failed piece is never sent again.
 
 **Test.** `resent_file_of_05_is_rejected.py`

@@ -34,6 +34,8 @@ def test():
         return f"`key adopt` takes nothing: {done.err}"
     if not CONTROL and "read as damaged" not in done.err:
         return f"it does not say what is lacking: {done.err}"
+    successor.configure(f'api = "{successor.address}"')
+    successor.token = (successor.dir / "token").read_text().strip()
     successor.start()
     if unknown := [id for id in sent if not successor.message(id)]:
         return f"the successor does not know {unknown}"

@@ -1,4 +1,3 @@
-# Expected to fail: `repair --lose-mail` refuses
 """docs/store.md: if records of conversations are lost, the office goes on "with the mail that it has". A lone member
 with queued mail and an unfinished upload loses its table `records` beyond the parity.
 

@@ -6,18 +6,18 @@ from rig.history import list_statuses, office_with_history
 from rig.verdict import CONTROL, run
 
 
-def test():
-    a = office_with_history(is_damaged=not CONTROL, is_running=True)
+def test(is_beyond_parity):
+    a = office_with_history(is_damaged=not CONTROL, is_running=True, is_beyond_parity=is_beyond_parity)
 
     def look():
         return list_statuses(a), "disk_error" in a.cli("doctor", "--json").out
 
     answers, is_reported = look()
-    if answers != {200} and not is_reported:
+    if (answers != {200} or (is_beyond_parity and not CONTROL)) and not is_reported:
         return f"it gives {answers}, and doctor finds nothing"
     a.restart()
     if (after := look()) != ({200}, False):
         return f"after a restart, the answers and whether doctor objects are {after}"
 
 
-run(test)
+run(lambda: test(False) or test(True))

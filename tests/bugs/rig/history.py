@@ -8,9 +8,12 @@ from .verdict import need
 
 PATHS = ["/v1/mail?folder=inbox", "/v1/mail?folder=drafts", "/v1/messages", "/v1/messages?state=failed"]
 PATHS += ["/v1/mail?folder=sent"]
+# None has mail. The parity mends at most eight pages.
+EIGHT_MORE_TREES = ["history_uncollected", "history_index", "runs", "expiries", "forgotten_early", "copies"]
+EIGHT_MORE_TREES += ["keys", "keys_by_prefix"]
 
 
-def office_with_history(is_damaged, is_running=False, has_letter=False):
+def office_with_history(is_damaged, is_running=False, has_letter=False, is_beyond_parity=False):
     """A running one has been started before the damage."""
     a, b = Network(2, 48).offices
     b.greet(a)
@@ -25,10 +28,12 @@ def office_with_history(is_damaged, is_running=False, has_letter=False):
     a.stop()
     lose_parity(a)
     at = root_page(a, "history")
+    others = [root_page(a, tree) for tree in EIGHT_MORE_TREES if is_beyond_parity]
     if is_running:
         a.start()
     if is_damaged:
-        zero_database(a, at, 512)
+        for page in at, *others:
+            zero_database(a, page, 512)
     return a
 
 

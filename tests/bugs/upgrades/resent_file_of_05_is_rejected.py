@@ -1,4 +1,3 @@
-# Expected to fail: never arrives whole
 """An upgrade loses no mail (CHANGELOG.md). Under 0.5, a half-sent file passes its deadline. A note arrives, and the
 `send --wait` is repeated, which queues only the failed pieces. Both offices are upgraded. The file must arrive.
 

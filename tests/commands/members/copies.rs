@@ -3,9 +3,10 @@
 use super::*;
 
 const SIZE: usize = 1 << 20;
+const PARITY: usize = 4096;
 
 fn copies_at(member: &Office) -> usize {
-    stored_bytes(&member.dir.join("data/bodies")).div_ceil(SIZE)
+    stored_bytes(&member.dir.join("data/bodies")).div_ceil(SIZE + PARITY)
 }
 
 /// Three members with three large messages in the inbox, whose ids it gives.

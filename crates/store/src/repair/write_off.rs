@@ -82,11 +82,11 @@ fn doubt_drafts(sound: &SoundPages, copy: &Database, totals: &mut Totals) -> Res
 /// Takes out of a member's catalog all but the blobs that rows still name. The loss counts as a refusal, so that no
 /// replica which has the mail matches this one.
 pub fn write_off_in_replica(copy: &Database, named: &[u64]) -> Result<()> {
-    let Some(mut replication) = copy.replication()? else { return Ok(()) };
     let listed: BTreeSet<u64> = copy.numbers("SELECT address FROM copies", [])?;
     for address in listed.difference(&named.iter().copied().collect()) {
         copy.change("DELETE FROM copies WHERE address = ?", [address])?;
     }
+    let Some(mut replication) = copy.replication()? else { return Ok(()) };
     replication.refusals += 1;
     rewrite(copy, &Record::Replication(replication))
 }

@@ -52,7 +52,8 @@ impl InboxRow {
 }
 
 impl Reader {
-    /// Whether at least so many messages straight after this one have failed, and its channel has since gone on.
+    /// Whether at least so many messages straight after this one have failed, and its channel has since had mail that
+    /// version 0.6 or later accepted. Until then its sender may have queued them again.
     pub fn has_gap_after(&self, InboxRow { message, .. }: &InboxRow, count: u64) -> Result<bool> {
         let Some(Record::Cursor(_, own)) = self.db.record(RecordKey::Cursor(message.queue()))? else {
             return Ok(false);
@@ -61,9 +62,11 @@ impl Reader {
         if !gap.clone().all(|position| own.skipped.contains(position)) {
             return Ok(false);
         }
-        let mut has_gone_on = own.last_seq > message.id.seq;
+        let mut has_gone_on = false;
         self.db.visit(|record| {
-            if let Record::Cursor(queue, other) = record {
+            if let Record::Cursor(queue, other) = record
+                && other.origin.is_some()
+            {
                 has_gone_on |= queue.peer == message.id.from && other.channel == own.channel && other.rank > own.rank;
             }
         })?;

@@ -10,6 +10,7 @@
 
 **Cause.** `create_relay` (src/admin/init.rs) takes the same request for a repeat. `Errand::Install` then skips the roster, since the folder's old one lists that key. So the new statement never leaves the operator.
 
-**Fix.** The order names the slot's present holder, in a field that was blank. A folder whose roster lists its key is refused unless it is that holder, before anything is signed.
+**Fix.** A stopped relay's folder always takes the new roster. A running one is refused before anything is signed, unless it holds the slot now, as in a repeat.
+Refusing every old folder was built first. That broke putting a relay back after `vacate`, which 0.6 allowed.
 
 **Test.** `replace_back_installs_nothing.py`

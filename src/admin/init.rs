@@ -152,7 +152,7 @@ impl Errand {
                 let (folder, offered) = (Folder::at(dir), Roster::verified(&file::decode_updates(&roster)?)?);
                 // A repeated command finds the relay enrolled, and perhaps already running.
                 let key = folder.identity()?.public();
-                if folder.roster().is_ok_and(|held| held.member(&key).is_some()) {
+                if folder.lock().is_err() && folder.roster().is_ok_and(|held| held.member(&key).is_some()) {
                     return Ok(key::report(key));
                 }
                 roster::update(&folder, &offered, false)
@@ -234,12 +234,10 @@ pub fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
         key::create(folder)?;
     }
     let identity = folder.identity()?;
-    let has_served = folder.roster().is_ok_and(|held| held.member(&identity.public()).is_some());
-    ensure!(
-        !has_served || order.entry.key == identity.public(),
-        "{} already holds another relay, which does not have this slot now: give each relay a new folder",
-        folder.path().display()
-    );
+    // A relay that has lost its slot must take the roster that gives it back.
+    if !is_new && order.entry.key != identity.public() {
+        drop(folder.lock()?);
+    }
     let entry = RelayEntry { key: identity.public(), ..order.entry };
     let enrolment = Enrolment::new(&identity, order.network, order.slot, entry);
     let request = format!("{REQUEST_PREFIX}{}", hex::encode(postcard::to_stdvec(&enrolment)?));

@@ -22,7 +22,7 @@ def test():
     def bytes_held():
         return len((survivor.data / "bodies").read_bytes().replace(b"\0", b""))
 
-    if not CONTROL and not within(lambda: bytes_held() > 29.5 * 40_000, 240, 1):
+    if not CONTROL and not within(lambda: bytes_held() > 29.5 * (40_000 + 4096), 240, 1):  # With their parity.
         return "no third copies are made"
     net.healthy()
     victims = net.members[2:] if CONTROL else net.members[1:]

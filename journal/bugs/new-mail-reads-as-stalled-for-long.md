@@ -1,6 +1,6 @@
 # After a rejection, new mail for an absent office reads as long stalled
 
-**Open.** Found by an independent tester (a model), by reading. This trigger came with bd698029, which sends rejections as parcels. 0.6.0 passes.
+Found by an independent tester (a model), by reading. This trigger came with bd698029, which sends rejections as parcels. 0.6.0 passes.
 
 **Promise.** The alert `SplitmeshMailWaits` says "A recipient has taken none of its mail for a day". It goes by `oldest_waiting_seconds`, which `status` and the fleet view show too.
 
@@ -11,6 +11,6 @@
 **Cause.** `Sender::on_accepted` in `crates/protocol/src/conversation/send/sender.rs` starts `waiting_since` only if the sender has no work. The rejection's note is work, though `undelivered` leaves it out.
 By reading, so are the parcels that a mailbox holds for that office, and after a start any mail that it has yet to collect.
 
-**Fix to try.** Start `waiting_since` whenever `undelivered` rises from zero.
+**Fix.** The wait starts whenever `undelivered` rises from zero.
 
 **Test.** `new_mail_reads_as_stalled_for_long.py`

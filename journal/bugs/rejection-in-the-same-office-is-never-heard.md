@@ -1,6 +1,6 @@
 # Mail to a colleague that is turned down goes on reading `delivered`
 
-Found by an independent tester (a model) in 0.7.0.
+Found by two independent testers (models) in 0.7.0. It came with bd698029, which sends rejections as parcels.
 
 **Promise.** Mail that its recipient turns down reads `rejected` (docs/api.md), and a count beside Sent shows it (docs/page.md).
 

@@ -1,6 +1,6 @@
 # A rejection on a full disk is heard minutes after there is room
 
-**Open.** Found by an independent tester (a model). It came with bd698029, which sends rejections as parcels. 0.6.0 passes.
+Found by an independent tester (a model). It came with bd698029, which sends rejections as parcels. 0.6.0 passes.
 
 **Promise.** On a full disk "the inbox can still be read and collected, and the office resumes by itself once there is room" (docs/store.md).
 
@@ -14,6 +14,8 @@ This fits [the message that was seen once](../fixes-of-0.7.md#leads) to read `de
 **Cause.** `send_rejection_note` in `crates/protocol/src/conversation/rejections.rs` takes the words as told once it has issued the `Deposit`. The store refuses that with `NoRoomToDeposit`, which only the depositor hears.
 Each refused note counts as a retelling. By reading, a refused answer to words and a refused sealed receipt are dropped likewise.
 
-**Fix to try.** On `NoRoomToDeposit`, have the unheard words told again after `retry_pause`, and count no retelling.
+**Fix.** On `NoRoomToDeposit`, the unheard words are told again within 10 s, and no retelling is counted.
+
+**What is left.** A refused answer is made again when the words are, and a refused receipt at the sender's next inquiry.
 
 **Test.** `rejection_on_a_full_disk_is_heard_late.py`

@@ -1,4 +1,3 @@
-# Expected to fail: and the longest stall reads
 """docs/operations.md: the alert MailWaits fires when "a recipient has taken nothing for a day".
 
 Its rule is `oldest_waiting_seconds > 86400`. A field office sends a form and is switched off. Headquarters rejects the

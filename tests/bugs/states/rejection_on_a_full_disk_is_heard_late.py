@@ -1,4 +1,3 @@
-# Expected to fail: after its recipient has room again, a rejected form still reads
 """Promise: on a full disk "the inbox can still be read and collected, and the office resumes by itself once there is
 room" (docs/store.md).
 

@@ -142,6 +142,14 @@ impl RejectionMail {
 }
 
 impl Conversation {
+    /// The store has refused a note, so words that it may have had were not told.
+    pub(super) fn on_no_room_for_note(&mut self, cx: &Context) {
+        if let Some(mail) = &mut self.rejection_mail {
+            mail.retell_at = mail.retell_at.min(cx.now + cx.tuning.stalled_after);
+            (mail.has_peer_been, mail.retellings) = (true, mail.retellings.saturating_sub(1));
+        }
+    }
+
     pub(super) fn on_rejected(&mut self, message: &Incoming, words: &str) {
         self.receiver.cursors.on_rejected(message, words);
         let (mail, key) = (self.rejection_mail.get_or_insert_default(), (message.stream, message.id.incarnation));

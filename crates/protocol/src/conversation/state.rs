@@ -274,7 +274,12 @@ impl Conversation {
             Change::Deposited { queue, position, is_held } => self.sender.on_deposited(cx, *queue, *position, *is_held),
             Change::Buried { queue, position, is_held } => self.sender.on_buried(cx, *queue, *position, *is_held),
             Change::NoRoomToKey(queue, position) => self.sender.on_no_room_to_key(cx, *queue, *position),
-            Change::NoRoomToDeposit(_, original) => self.sender.on_no_room_to_deposit(cx, *original),
+            Change::NoRoomToDeposit(_, original) => {
+                self.sender.on_no_room_to_deposit(cx, *original);
+                if original.is_none() {
+                    self.on_no_room_for_note(cx);
+                }
+            }
             Change::ReceiptOwed(_, owed) => {
                 self.note_sign_of_peer();
                 self.receiver.take_over_receipt(cx, owed.clone());

@@ -177,6 +177,10 @@ impl Queue {
         self.unresolved.is_empty()
     }
 
+    pub fn has_undelivered(&self) -> bool {
+        self.rows.unsettled.end() > self.rows.delivered.end() || self.undelivered() > 0
+    }
+
     /// With each file once.
     pub fn undelivered(&self) -> u64 {
         let pieces = self.rows.inner_pieces.as_ref().map_or(0, |it| it.difference(&self.rows.delivered).count());

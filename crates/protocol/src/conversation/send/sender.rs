@@ -218,6 +218,10 @@ impl Sender {
             self.begin_wait(cx.now);
             self.window.reopen(cx.now, cx.tuning);
         }
+        // Parcels and spares are work too, but no wait of the mail.
+        if !self.outbox.queues().iter().any(|queue| !queue.id.stream.is_of_parcels() && queue.has_undelivered()) {
+            self.begin_wait(cx.now);
+        }
         // What is keyed for a recipient that has since crashed is marked, and a mailbox's are seldom on.
         let is_held_mail = |queue: &Queue| queue.id.stream.is_of_one_senders_parcels() && queue.has_work();
         if row.stream.is_of_one_senders_parcels() && !self.outbox.queues().iter().any(is_held_mail) {

@@ -76,10 +76,12 @@ impl Schedule {
         Ok(())
     }
 
+    /// A shift follows, or mail would seldom meet the quota.
     fn shrink_quota(&mut self, sim: &mut Sim) -> Result<()> {
         let (mailbox, quota) = (self.mailbox(), [0, 30_000, 500_000][self.random.usize(..3)]);
         self.undos.push(Undo::Quota(mailbox));
-        set_quota(sim, mailbox, Some(quota))
+        set_quota(sim, mailbox, Some(quota))?;
+        self.change_shift(sim)
     }
 }
 

@@ -19,3 +19,5 @@ Each refused note counts as a retelling. By reading, a refused answer to words a
 **What is left.** A refused answer is made again when the words are, and a refused receipt at the sender's next inquiry.
 
 **Test.** `rejection_on_a_full_disk_is_heard_late.py`
+
+The script shows the bug on the program that it was found in. Other fixes landed before this one, and it then passed without it, also with less room or more mail. We did not find out why, so no test yet fails without this fix.

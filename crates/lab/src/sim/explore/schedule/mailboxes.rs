@@ -40,11 +40,12 @@ impl Schedule {
         Ok(())
     }
 
+    /// A shift follows, or it would seldom have mail to cheat with.
     fn cheat(&mut self, sim: &mut Sim) -> Result<()> {
         let (mailbox, chance) = (self.mailbox(), [0.1, 0.4, 1.0][self.random.usize(..3)]);
         sim.set_faults(mailbox, |office| office.cheating = chance);
         self.undos.push(Undo::Machine(mailbox, |office| office.cheating = 0.0));
-        Ok(())
+        self.change_shift(sim)
     }
 
     /// One that it kept back then comes out of order.

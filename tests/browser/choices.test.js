@@ -5,7 +5,7 @@ import { randomBytes } from "node:crypto";
 import { beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, emptyInbox, items, splitmesh, until } from "./network.js";
+import { call, deliver, emptyInbox, items, person, splitmesh, until } from "./network.js";
 
 setUp();
 
@@ -204,7 +204,7 @@ test("a text too long to be saved as its tab closes is saved at once", async () 
 });
 
 test("a letter that is not all sent can be cancelled, and only then removed", async () => {
-  const token = splitmesh(sender(), ["token", "create", "cramped", "--can", "send,read", "--outbox-mb", "10"]);
+  const token = splitmesh(sender(), ["token", "create", "cramped", "--can", "send,read", "--outbox-mb", "16"]);
   const tab = await open(sender(), { token });
   await network.restart(recipient(), async () => {
     await tab.write({ to: ["office-2"], subject: "Too much", text: "The list." });
@@ -245,4 +245,14 @@ test("a file is saved though the office takes long over a part of it", async () 
   tab.proxy.rule = (request) =>
     sleep(/range: bytes=4194304-/i.test(request) ? 11_000 : 0, /** @type {const} */ ("pass"));
   assert.ok((await tab.saved(() => tab.press("Save survey.zip"), bytes.length)).bytes.equals(bytes));
+});
+
+test("a text with a file that can never fit stays a draft", async () => {
+  const owner = person(sender(), "narrow", "--outbox-mb", "10");
+  const tab = await open(owner, owner);
+  await tab.write({ to: ["office-2"], text: "See the film." });
+  await tab.attach(film(16 * MIB));
+  await tab.press("Send");
+  await tab.sees("this one is too large");
+  assert.ok((await items(owner, "sent")).length === 0, "the text went alone");
 });

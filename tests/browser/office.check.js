@@ -97,7 +97,7 @@ test("a token sees no other channel's mail, and no other token's words", async (
   assert.equal(await (await draft(nurse, { channel: "security" })).send(), 403);
 });
 
-test("a large letter that cannot fit says so, sends none of its file, and goes once when there is room", async () => {
+test("a large letter that cannot fit stays a draft, sends nothing, and goes once when there is room", async () => {
   const [office, recipient] = [network.office(1), network.office(2)];
   const settings = join(office.dir, "settings.toml");
   const original = readFileSync(settings, "utf8");
@@ -105,9 +105,8 @@ test("a large letter that cannot fit says so, sends none of its file, and goes o
   const film = randomBytes(36 * MIB);
   const [large, earlier] = [await draft(office, { subject: "Whole" }, film), await list(office, "messages")];
   assert.equal(await large.send(), 507);
-  const { items, failed } = await folder(office, "sent&only=failed");
-  assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
-  assert.equal((await list(office, "messages")).length, earlier.length + 1, "only its words");
+  assert.deepEqual([await subjects(office, "drafts"), await subjects(office, "sent&only=failed")], [["Whole"], []]);
+  assert.equal((await list(office, "messages")).length, earlier.length);
 
   await network.restart(office, () => writeFileSync(settings, original));
   assert.deepEqual([await large.send(), await large.send()], [204, 204]);
@@ -133,7 +132,12 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   ];
   const refusals = [await large.send(), await small.send()];
   assert.deepEqual(refusals, [507, 507]);
-  assert.deepEqual(await subjects(office, "drafts"), ["Small"]);
+  assert.deepEqual((await subjects(office, "drafts")).sort(), ["Large", "Small"]);
+
+  // There is room for its file, but not beside its words.
+  const exact = `outbox_mb_per_recipient = 36\nspares_give_way = false\n${others}`;
+  await network.restart(office, () => writeFileSync(settings, exact));
+  assert.equal(await large.send(), 507);
   const { items, failed } = await folder(office, "sent&only=failed");
   assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
 

@@ -1,40 +1,19 @@
 // The page's known issues. With a fix, make its test a plain one, in the file of its subject.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { beforeEach } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { executablePath, expectedToFail, isFirefox, network, open, setUp } from "./browser.js";
-import { binary, call, deliver, emptyInbox, items, list, person, splitmesh, until } from "./network.js";
+import { emptyInbox, items, person, splitmesh } from "./network.js";
 
 setUp();
 
 const sender = () => network.office(1);
 const recipient = () => network.office(2);
-const film = (mib = 16) => ({ name: "film.mp4", mimeType: "video/mp4", buffer: Buffer.alloc(mib * 2 ** 20) });
-
-/**
- * Waits until the page has asked the office for news, and has had the answer.
- * @param {import("./browser.js").Tab} tab
- */
-async function refreshed({ proxy }) {
-  for (let times = 0; times < 2; times++) await proxy.treat(/^GET \/v1\/mail\?/, "pass");
-}
 
 beforeEach(() => emptyInbox(recipient()));
-
-expectedToFail("a text with a file that can never fit stays a draft", "the text went alone", async (bug) => {
-  const owner = person(sender(), "narrow", "--outbox-mb", "10");
-  const tab = await open(owner, owner);
-  await tab.write({ to: ["office-2"], text: "See the film." });
-  await tab.attach(film());
-  await tab.press("Send");
-  await tab.sees("this one is too large");
-  assert.ok((await items(owner, "sent")).length === 0, bug);
-});
 
 expectedToFail("a letter to a mistyped channel is not called delivered", "it reads Delivered", async (bug) => {
   const [owner, chen] = [person(sender(), "typist"), person(recipient(), "chen")];
@@ -45,82 +24,6 @@ expectedToFail("a letter to a mistyped channel is not called delivered", "it rea
   await tab.sees(/^(Delivered|Turned down|Not delivered)$/, tab.rows);
   const hasIt = (await items(chen, "inbox")).some(({ subject }) => subject === "For Chen");
   assert.ok(hasIt || !(await tab.rows.getByText("Delivered", { exact: true }).isVisible()), bug);
-});
-
-expectedToFail("an open draft hears that another tab has dropped its file", "it shows it as saved", async (bug) => {
-  const owner = person(sender(), "two-tabs");
-  const [first, second] = [await open(owner, owner), await open(owner, owner)];
-  await first.write({ subject: "Shared" });
-  await first.attach(film(1));
-  await until(async () => (await items(owner))[0]?.files[0]?.whole);
-  await second.folder("drafts");
-  await second.rows.getByRole("link").click();
-  await second.press("Leave out film.mp4");
-  await until(async () => (await items(owner))[0]?.files.length === 0);
-  await refreshed(first);
-  assert.ok(!/film\.mp4.*Draft saved/s.test(await first.page.locator("#compose").innerText()), bug);
-});
-
-// Firefox's driver can neither touch nor date its events.
-if (!isFirefox) {
-  expectedToFail("a slow double tap on a draft does not send it", "it was sent", async (bug) => {
-    const owner = person(sender(), "slow-finger");
-    const tab = await open(owner, { ...owner, width: 360, hasTouch: true });
-    await tab.write({ to: ["office-2"], subject: "Half done" });
-    await tab.sees("Draft saved");
-    const box = (await tab.page.locator("#send").boundingBox()) ?? assert.fail();
-    const [x, y] = [box.x + box.width / 2, box.y + box.height / 2];
-    await tab.folder("drafts");
-    // As in a longer list, the row lies where the button will be.
-    await tab.rows.evaluate(
-      (it, top) => Object.assign(it.style, { position: "fixed", inset: `${top}px 0 auto` }),
-      y - 20,
-    );
-    const [driver, began] = [await tab.page.context().newCDPSession(tab.page), Date.now() / 1000];
-    const tap = async (/** @type {number} */ timestamp) => {
-      await driver.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x, y }], timestamp });
-      await driver.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp: timestamp + 0.05 });
-    };
-    await tap(began);
-    await tab.sees("Draft saved");
-    await tap(began + 0.56);
-    await refreshed(tab);
-    assert.ok(await tab.text.isVisible(), bug);
-  });
-}
-
-expectedToFail("a link that met an outage does not open later in another's tab", "it shows her letter", async (bug) => {
-  const [amina, bea] = [person(recipient(), "amina"), person(recipient(), "bea")];
-  await deliver(sender(), recipient(), { channel: "bea", subject: "Your test" });
-  const tab = await open(amina, amina);
-  await tab.sees("No messages");
-  tab.proxy.treat(/./, "drop request");
-  await tab.follow(bea);
-  await tab.sees("Not answering");
-  // Bea gives up, and leaves.
-  await sleep(15_000);
-  tab.proxy.heal();
-  await tab.sees(/Your test|No messages|needs its link/);
-  assert.ok(!(await tab.page.getByText("Your test").isVisible()), bug);
-});
-
-expectedToFail("a dismissal covers no failure that came after it", "the second has no warning", async (bug) => {
-  const owner = person(sender(), "dismisser");
-  const tab = await open(owner, owner);
-  await tab.write({ to: ["office-3", "office-2"], subject: "Convoy" });
-  await tab.press("Send");
-  const turnDown = async (/** @type {import("./network.js").Office} */ office, /** @type {number} */ failures) => {
-    const { id } = await until(async () => (await list(office, "inbox")).find((it) => it.subject === "Convoy"));
-    await call(office, "collect", { method: "POST", body: JSON.stringify({ ids: [id], rejected: "no" }) });
-    await until(async () => (await items(owner, "sent"))[0]?.level === failures);
-  };
-  await turnDown(network.office(3), 1);
-  await tab.read("Convoy");
-  const dismissal = tab.proxy.hold(/^PATCH/);
-  await Promise.all([dismissal.caught, tab.press("Dismiss warning")]);
-  await turnDown(recipient(), 2);
-  await new Promise((answered) => dismissal.release((json) => (answered(json), json)));
-  assert.ok((await items(owner, "sent"))[0]?.failed, bug);
 });
 
 // Only Chromium's driver keeps a profile.
@@ -142,32 +45,3 @@ if (!isFirefox) {
     assert.ok(!(await tab.page.getByText("No messages").isVisible()), bug);
   });
 }
-
-expectedToFail("a reply for someone who has left does not reach a namesake", "the other Omar reads it", async (bug) => {
-  const namesake = person(sender(), "omar");
-  // His first link was made with the wrong option.
-  splitmesh(recipient(), ["token", "create", "omar", "--can", "send,read", "--channel", "omar"]);
-  splitmesh(recipient(), ["token", "revoke", "omar"]);
-  person(recipient(), "omar");
-  splitmesh(recipient(), ["token", "revoke", "omar"]);
-  await deliver(sender(), recipient(), { channel: "omar", subject: "Last pay" });
-  const tab = await open(recipient());
-  await tab.read("Last pay");
-  await tab.press("Reply");
-  await tab.sees("Draft saved");
-  await tab.text.press("Control+Enter");
-  await until(async () => (await items(sender(), "inbox")).some(({ subject }) => subject === "Re: Last pay"));
-  assert.ok(!(await items(namesake, "inbox")).some(({ subject }) => subject === "Re: Last pay"), bug);
-});
-
-expectedToFail("an open reply shows its office's new name", "it shows the old one", async (bug) => {
-  await deliver(network.office(3), sender(), { subject: "Question" });
-  const tab = await open(sender());
-  await tab.read("Question");
-  await tab.press("Reply");
-  await tab.sees("Draft saved");
-  const delegate = join(network.dir, "keys/delegate");
-  execFileSync(binary, ["delegate", "rename", "--dir", delegate, "office-3", "Goma", "--office", sender().dir]);
-  await refreshed(tab);
-  assert.ok((await tab.page.locator("#chosen").innerText()).includes("Goma"), bug);
-});

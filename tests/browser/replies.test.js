@@ -67,3 +67,24 @@ test("mail on the common channel or on a shared one is answered and forwarded th
       assert.equal(await answer(network.office(2), button, subject), channel || null);
   }
 });
+
+test("a reply for someone who has left does not reach a namesake", async () => {
+  const [headquarters, office] = [network.office(1), network.office(2)];
+  const namesake = person(headquarters, "omar");
+  // His first link was made with the wrong option.
+  splitmesh(office, ["token", "create", "omar", "--can", "send,read", "--channel", "omar"]);
+  splitmesh(office, ["token", "revoke", "omar"]);
+  person(office, "omar");
+  splitmesh(office, ["token", "revoke", "omar"]);
+  await deliver(headquarters, office, { channel: "omar", subject: "Last pay" });
+  const tab = await open(office);
+  await tab.read("Last pay");
+  await tab.press("Reply");
+  await tab.sees("Draft saved");
+  await tab.text.press("Control+Enter");
+  await until(async () => (await items(headquarters, "inbox")).some(({ subject }) => subject === "Re: Last pay"));
+  assert.ok(
+    !(await items(namesake, "inbox")).some(({ subject }) => subject === "Re: Last pay"),
+    "the other Omar reads it",
+  );
+});

@@ -1,4 +1,3 @@
-# Expected to fail: its text has arrived without its file
 """docs/page.md: only "a letter of over 12 MiB can run out of room part way".
 
 A personal link has 7 MiB left of its part of the outbox, and sends a text with a file of 9 MiB. The letter must be

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::runtime::{Handle, Precondition};
-use splitmesh_store::Reader;
+use splitmesh_store::{DocumentEdit, Reader};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::sync::{Arc, Weak};
@@ -23,6 +23,8 @@ use std::sync::{Arc, Weak};
 const DOCUMENT_PREFIX: &str = "token/";
 /// See [`Tokens::first_revoked`].
 const REVOKED_PREFIX: &str = "revoked-token/";
+/// An empty document for each name of which a personal link has been revoked.
+const LEAVER_PREFIX: &str = "revoked-person/";
 const LONGEST_NAME: usize = 64;
 
 /// A token's SHA-256.
@@ -161,6 +163,10 @@ fn document_of(name: &str) -> String {
     format!("{DOCUMENT_PREFIX}{name}")
 }
 
+fn leaver_mark(name: &str) -> DocumentEdit {
+    (format!("{LEAVER_PREFIX}{name}"), Some(Vec::new()))
+}
+
 pub fn check_name(name: &str) -> Result<()> {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
     let fits = (1..=LONGEST_NAME).contains(&name.len());
@@ -273,10 +279,14 @@ impl Tokens {
         if check_name(channel).is_err() {
             return Ok(false);
         }
-        Ok(self
-            .named_unless_damaged(channel)?
-            .or(self.first_revoked(channel)?)
-            .is_some_and(|token| token.is_personal()))
+        if let Some(token) = self.named_unless_damaged(channel)? {
+            return Ok(token.is_personal());
+        }
+        let has_left = match &self.home {
+            Home::Files(files) => files.has_left(channel)?,
+            Home::Replica(reader) => reader.lock().document(&leaver_mark(channel).0)?.is_some(),
+        };
+        Ok(has_left || self.first_revoked(channel)?.is_some_and(|token| token.is_personal()))
     }
 
     /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.

@@ -94,7 +94,7 @@ impl Marks {
         let read = self.read.map(|read| match (read, is_received) {
             (true, true) => Read(level).put(id),
             (false, true) => Read::delete(id),
-            (true, false) => Dismissed(entry.level, now_ms() / 1000).put(id),
+            (true, false) => Dismissed(level, now_ms() / 1000).put(id),
             (false, false) => Dismissed::delete(id),
         });
         let removed = self.removed.filter(|_| may_remove).map(|removed| {

@@ -8,7 +8,7 @@ use crate::error::{Error, Result};
 use crate::http::params::{self, Named};
 use crate::outbox::bulletins;
 use crate::outbox::send::{Options, admit, blank_draft_for};
-use crate::outbox::staging::{PIECE, Staging, as_passing};
+use crate::outbox::staging::{PIECE, Staging, abandon, as_passing};
 use crate::types::{Code, DEFAULT_CHANNEL, Meta};
 use axum::body::Body;
 use axum::extract::State;
@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A letter that comes to no more than this is accepted in one commit, all or none. Its recipients share each body.
+/// A letter that comes to no more than this needs room for all of it at once. Its recipients share each body.
 const BATCH_BYTES: u64 = 12 << 20;
 const BATCH_MESSAGES: usize = 10_000;
 const MOST_MESSAGES: usize = 50_000;
@@ -63,6 +63,10 @@ impl<'a> Plan<'a> {
 
     fn total(&self) -> usize {
         self.slices.len() * self.stored.letter.to.len()
+    }
+
+    fn bytes(&self) -> u64 {
+        self.slices.iter().map(|slice| slice.len).sum()
     }
 
     /// The part that each of a recipient's messages belongs to, in the order of sending. `None` if this is not the
@@ -152,11 +156,30 @@ impl<'a> Plan<'a> {
         Ok(staging)
     }
 
+    /// Asks the store about a letter of several commits, before the first. A long one may wait for room between its
+    /// parts, so it is refused only for a part that can never fit.
+    async fn check_room(&self, mail: &Mail, access: &Access) -> Result<()> {
+        if self.batch(0).0.end == self.slices.len() {
+            return Ok(());
+        }
+        let blank = self.blank(mail, access, 0)?;
+        let drafts = Vec::from_iter(self.recipients(mail)?.into_iter().map(|to| Draft { to, ..blank.clone() }));
+        let is_long = self.bytes() > BATCH_BYTES;
+        let largest = self.slices.iter().map(|slice| slice.len).max().unwrap_or_default();
+        let bytes = if is_long { largest } else { self.bytes() };
+        match ask_for_room(mail, bytes, &drafts).await {
+            Err(error) if error.error != Code::OutboxFull || error.never_fits => Err(error),
+            Err(_) if is_long => Ok(()),
+            // A bulletin needs room for only one of its recipients.
+            Err(_) if self.stored.letter.bulletin => ask_for_room(mail, bytes, &[]).await,
+            answer => answer,
+        }
+    }
+
     /// The slices from `first` on that fit in one commit, and their bytes. A large file goes by itself.
     fn batch(&self, first: usize) -> (Range<usize>, u64) {
         // A letter that cannot go whole gains nothing from large commits, which take memory.
-        let is_whole =
-            !self.slices.iter().any(Slice::is_large) && self.slices.iter().map(|it| it.len).sum::<u64>() <= BATCH_BYTES;
+        let is_whole = !self.slices.iter().any(Slice::is_large) && self.bytes() <= BATCH_BYTES;
         let (mut numbers, mut bytes, most) = (first..first, 0, if is_whole { BATCH_BYTES } else { PIECE as u64 });
         for slice in self.slices[first..].iter().take((BATCH_MESSAGES / self.stored.letter.to.len()).max(1)) {
             if bytes + slice.len > most && !numbers.is_empty() {
@@ -175,6 +198,9 @@ impl<'a> Plan<'a> {
     }
 
     async fn accept_batch(&self, mail: &Mail, access: &Access, dispatch: &mut Dispatch) -> Result<()> {
+        if dispatch.messages.is_empty() {
+            self.check_room(mail, access).await?;
+        }
         let recipients = self.recipients(mail)?;
         let (numbers, bytes) = self.batch(dispatch.messages.len() / recipients.len());
         let (large, mut drafts) = (Some(&self.slices[numbers.start]).filter(|it| it.is_large()), Vec::new());
@@ -208,6 +234,12 @@ impl<'a> Plan<'a> {
         dispatch.messages.extend(addressees.into_iter().map(|to| ids.next_if(|id| id.to == to)));
         Ok(())
     }
+}
+
+/// The store judges an upload at its beginning, as it would the messages.
+async fn ask_for_room(mail: &Mail, bytes: u64, drafts: &[Draft]) -> Result<()> {
+    let trial = Staging::begin(&mail.api, Some(bytes as u32), drafts).await?;
+    abandon(&mail.api, trial.staged().upload).await
 }
 
 /// Records a batch that was accepted just before a crash. Its keys expire, and a later try would then send it again.

@@ -10,7 +10,15 @@ import { fileName, stretchesOf } from "./files.js";
 import { breakLongWords, count, longDate, plainName, senderOf, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
-import { chooseExactName, drawRecipients, hasUnchosenText, setOffices, setRecipients, typeName } from "./recipients.js";
+import {
+  chooseExactName,
+  drawRecipients,
+  hasUnchosenText,
+  setOffices,
+  setRecipients,
+  showChosen,
+  typeName,
+} from "./recipients.js";
 import { keepOverReload } from "./reload.js";
 import { current, go, refresh } from "./route.js";
 import { hasFailed } from "./states.js";
@@ -176,15 +184,28 @@ export function sendAgain(item, recipients) {
   write({ ...letterOf(item), to: recipients, bulletin, audiences: [], replaces: item.id });
 }
 
+function fetchOffices() {
+  persist(api.offices).then(
+    (offices) => setOffices(offices, access?.office ?? "", isPersonal()),
+    (error) => notify("change", "problem", explain(error)),
+  );
+}
+
+/** Keeps what the form says of its draft true. */
+export async function checkDraft() {
+  if (await draft.check()) {
+    showChosen(draft.letter);
+    fetchOffices();
+  }
+  drawForm();
+}
+
 /**
  * Shows the draft with this id: from this tab if the office is behind, or else from the office.
  * @param {string | null} id
  */
 export async function openDraft(id) {
-  persist(api.offices).then(
-    (offices) => setOffices(offices, access?.office ?? "", isPersonal()),
-    (error) => notify("change", "problem", explain(error)),
-  );
+  fetchOffices();
   form.inert = false;
   if (!id) return go("write", randomId(), { replace: true });
   const local = id === draft.id ? draft : unfinishedDrafts().find((each) => each.id === id);
@@ -296,9 +317,10 @@ export function drawForm() {
   const channels = access?.send_channels ?? [];
   redraw(byId("channels", HTMLElement), channels, () => channels.map((name) => el("option", "", name)));
   drawRecipients();
-  say(byId("draft-problem", HTMLElement), complaint?.() || (problem ? reason(problem) : ""));
+  const news = draft.isOvertaken ? words.changedElsewhere : "";
+  say(byId("draft-problem", HTMLElement), complaint?.() || (problem ? reason(problem) : news));
   say(byId("channel-note", HTMLElement), letter.channel === api.OFFICE_ONLY ? words.officeOnly : "");
-  const isAllSaved = draft.isSaved && partial.size === 0 && !hasUnchosenText();
+  const isAllSaved = draft.isSaved && !draft.isOvertaken && partial.size === 0 && !hasUnchosenText();
   say(byId("draft-state", HTMLElement), isAllSaved ? words.draftSaved : draft.version.count ? words.notSavedYet : "");
 }
 

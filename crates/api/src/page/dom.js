@@ -106,7 +106,8 @@ for (const end of ["pointerup", "pointercancel", "contextmenu"])
   addEventListener(end, () => (releasing = setTimeout(release)), true);
 
 /** A double tap, unlike a double click, is not always counted as one, and a finger does not land twice on one spot. */
-const DOUBLE_TAP = { ms: 500, pixels: 4, fingerPixels: 48 };
+const DOUBLE_TAP = { ms: 1500, pixels: 48 };
+const DOUBLE_CLICK = { ms: 500, pixels: 4 };
 /** @type {{ event: MouseEvent, control: string | Element | null } | null} */
 let firstClick = null;
 
@@ -116,9 +117,9 @@ let firstClick = null;
  */
 function isDouble(first, next) {
   const isFinger = next instanceof PointerEvent && next.pointerType === "touch";
-  const reach = isFinger ? DOUBLE_TAP.fingerPixels : DOUBLE_TAP.pixels;
-  const isNear = Math.hypot(next.clientX - first.clientX, next.clientY - first.clientY) <= reach;
-  return next.detail > 1 || (isNear && next.timeStamp - first.timeStamp < DOUBLE_TAP.ms);
+  const { ms, pixels } = isFinger ? DOUBLE_TAP : DOUBLE_CLICK;
+  const isNear = Math.hypot(next.clientX - first.clientX, next.clientY - first.clientY) <= pixels;
+  return next.detail > 1 || (isNear && next.timeStamp - first.timeStamp < ms);
 }
 
 /**

@@ -54,6 +54,8 @@ export class Draft extends EventTarget {
   isHeldUp = false;
   /** Whether this tab has asked for it to be erased for good. */
   isErasedHere = false;
+  /** The version of this tab's that the office was last seen not to have as a draft. @type {Version | null} */
+  #overtaken = null;
   #editor = randomId();
   /** @type {Promise<void> | null} */
   #saving = null;
@@ -103,6 +105,33 @@ export class Draft extends EventTarget {
     return this.saved === this.version;
   }
 
+  /** Whether another tab has changed, sent or removed it since it was saved. */
+  get isOvertaken() {
+    return this.#overtaken === this.version;
+  }
+
+  /**
+   * Asks what has become of it. Another tab's words never replace these, since Send may be pressed at any moment.
+   * @returns {Promise<boolean>} Whether its recipients have other names now, or its groups other members.
+   */
+  async check() {
+    const { id, version, isSaved } = this;
+    if (!isSaved) return false;
+    const stored = await api.item(id).catch((error) => {
+      if (!(error instanceof Refusal)) throw error;
+      return isConflict(error) ? null : undefined;
+    });
+    if (stored === undefined || version !== this.version || id !== this.id || this.sending) return false;
+    const isCurrent = stored?.kind === "draft" && !stored.removed && isSame(stored.version, version);
+    this.#overtaken = isCurrent ? null : version;
+    if (!isCurrent) return false;
+    const { to, recipients } = this.letter;
+    const { offices, office_ids, audiences } = stored;
+    if (to.length === offices.length && to.every((name) => recipients?.[name] === office_ids[name])) return false;
+    this.letter = { ...this.letter, to: offices, recipients: office_ids, audiences };
+    return true;
+  }
+
   /** @param {Partial<Letter>} changes */
   edit(changes) {
     this.letter = { ...this.letter, ...changes };
@@ -150,7 +179,7 @@ export class Draft extends EventTarget {
 
   /** Goes on as a new draft, so that neither tab's words are lost. */
   #fork() {
-    [this.id, this.saved] = [randomId(), null];
+    [this.id, this.saved, this.#overtaken] = [randomId(), null, null];
     this.dispatchEvent(new Event("fork"));
   }
 

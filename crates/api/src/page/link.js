@@ -2,6 +2,9 @@
 // typed into it, can reach the next person. Another link gets a new document.
 
 const OFFERED = "offered token";
+const OFFERED_AT = "offered at";
+/** After this long, whoever opened a link may have given up and left. */
+const OFFER_LIFE_MS = 10_000;
 /** Stands for an offered token that the tab has dropped. It opens nothing. */
 export const NO_TOKEN = "";
 
@@ -14,6 +17,12 @@ export function currentToken() {
 /** That of a link which has been opened in this tab, and has not been tried or taken up yet. */
 export function offeredToken() {
   return sessionStorage.getItem(OFFERED);
+}
+
+/** A link that has a tab of its own waits as long as the office takes. */
+export function hasOfferLapsed() {
+  const age = Math.abs(Date.now() - Number(sessionStorage.getItem(OFFERED_AT)));
+  return token !== null && age > OFFER_LIFE_MS;
 }
 
 export function hasLinkEnded() {
@@ -43,6 +52,7 @@ export function takeTokenFromLink() {
     const offered = escaped.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16)));
     if (offered === sessionStorage.getItem("token")) sessionStorage.removeItem(OFFERED);
     else sessionStorage.setItem(OFFERED, offered);
+    sessionStorage.setItem(OFFERED_AT, `${Date.now()}`);
     history.replaceState(null, "", location.pathname);
   }
   guardScreen();

@@ -3,7 +3,7 @@
 /** @import { Access, Listing } from "./api.js" */
 import { awaitsAnswer, markRead, recoverUnanswered } from "./actions.js";
 import * as api from "./api.js";
-import { closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
+import { checkDraft, closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
 import { Locked, Refusal, wasLinkScoped } from "./connection.js";
 import { byId, say } from "./dom.js";
 import { unfinishedDrafts } from "./draft.js";
@@ -161,7 +161,7 @@ function lockOnceFinished() {
 
 /**
  * A wrong link does not replace a good one. Nor does a good one until the office has what was done under the last,
- * and it waits only a moment for that, since its holder may leave.
+ * and it waits only a moment for that or for an answer, since its holder may leave.
  * @param {string} offered
  */
 async function tryLink(offered) {
@@ -175,7 +175,7 @@ async function tryLink(offered) {
   recover();
   if (isFinishing()) await new Promise((resolve) => setTimeout(resolve, HANDOVER_MS));
   if (offered !== link.offeredToken()) return;
-  if (isFinishing()) link.dropOfferedToken();
+  if (isFinishing() || link.hasOfferLapsed()) link.dropOfferedToken();
   else link.adoptToken(offered);
 }
 
@@ -215,7 +215,7 @@ async function update() {
   const [rights, listing, item] = answers;
   access = rights;
   showOffice(rights, listing);
-  if (view === "write") return false;
+  if (view === "write") return checkDraft().then(() => false);
   list.showListing(listing);
   if (id !== current().id) return false;
   showItem(item || words.nothingOpen, mayOpen("write"));

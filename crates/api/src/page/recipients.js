@@ -71,8 +71,14 @@ function labelOf({ site, group }) {
  * @param {Choice} choice
  * @param {(choice: Choice) => void} listener
  */
-export function setRecipients({ to, bulletin, audiences, recipients }, listener) {
-  [chosen, onChange, input.value, active, isOpen] = [{ to, bulletin, audiences, recipients }, listener, "", -1, false];
+export function setRecipients(choice, listener) {
+  [onChange, input.value, active, isOpen] = [listener, "", -1, false];
+  showChosen(choice);
+}
+
+/** @param {Choice} choice */
+export function showChosen({ to, bulletin, audiences, recipients }) {
+  chosen = { to, bulletin, audiences, recipients };
   drawRecipients();
 }
 

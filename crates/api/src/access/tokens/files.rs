@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 
 /// The extension of the file that the first revoked token of a name leaves.
 const REVOKED: &str = "revoked";
+/// That which a later one leaves, if it was a personal link.
+const LEFT: &str = "left";
 /// Begins a record's first line, which has the hash of the rest. One bad bit can turn a limit into a comment.
 const CHECKSUM: &str = "# BLAKE3 ";
 
@@ -68,8 +70,9 @@ impl TokenFiles {
             tracing::warn!(%error, "cannot note a revocation in the list of tokens");
         }
         let is_first = token.is_some() && !path.with_extension(REVOKED).exists();
+        let kept_as = if is_first { Some(REVOKED) } else { token.filter(Token::is_personal).map(|_| LEFT) };
         // A disk that is too full for the new name must not stop the revocation.
-        let is_kept = is_first && std::fs::rename(&path, path.with_extension(REVOKED)).is_ok();
+        let is_kept = kept_as.is_some_and(|extension| std::fs::rename(&path, path.with_extension(extension)).is_ok());
         match if is_kept { Ok(()) } else { std::fs::remove_file(path) } {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
             removed => removed
@@ -154,6 +157,14 @@ impl TokenFiles {
     pub(super) fn first_revoked(&self) -> Result<Vec<(String, Record)>> {
         let record = |name: String| Some((name.clone(), self.parse(&name, &self.revoked(&name).ok()??).ok()?));
         Ok(self.names_ending(REVOKED)?.into_iter().filter_map(record).collect())
+    }
+
+    pub(super) fn has_left(&self, name: &str) -> Result<bool> {
+        Ok(self.path(name)?.with_extension(LEFT).try_exists()?)
+    }
+
+    pub(super) fn leavers(&self) -> Result<BTreeSet<String>> {
+        self.names_ending(LEFT)
     }
 
     pub(super) fn names(&self) -> Result<BTreeSet<String>> {

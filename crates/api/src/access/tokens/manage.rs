@@ -1,6 +1,6 @@
 //! `/v1/tokens`: making, listing and revoking the tokens of an office of several members.
 
-use super::{DOCUMENT_PREFIX, REVOKED_PREFIX, Record, Scope, TokenFiles, check_name, document_of};
+use super::{DOCUMENT_PREFIX, REVOKED_PREFIX, Record, Scope, TokenFiles, check_name, document_of, leaver_mark};
 use crate::access::Access;
 use crate::error::{Error, Result};
 use crate::http::params::Named;
@@ -30,6 +30,7 @@ pub async fn take_in(api: &Api) -> Result<File> {
     for (name, record) in files.first_revoked().map_err(internal)? {
         edits.push((format!("{REVOKED_PREFIX}{name}"), edit(&name, Some(&record)).1));
     }
+    edits.extend(files.leavers().map_err(internal)?.iter().map(|name| leaver_mark(name)));
     api.office.note(edits).await.map(|()| lock)
 }
 
@@ -71,9 +72,10 @@ pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Res
     }
     let token = api.tokens.named(&name).ok().flatten();
     let owner = token.as_ref().map(|token| token.owner.clone());
+    let left = token.as_ref().filter(|token| token.is_personal()).map(|_| leaver_mark(&name));
     let first = token.filter(|_| matches!(api.tokens.first_revoked(&name), Ok(None)));
     let kept = first.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
-    api.office.note([edit(&name, None)].into_iter().chain(kept).collect()).await?;
+    api.office.note([edit(&name, None)].into_iter().chain(kept).chain(left).collect()).await?;
     // No sooner, or this member could hide a token that the others still take.
     owner.inspect(|owner| api.tokens.files.mark_ended(owner));
     Ok(StatusCode::NO_CONTENT)

@@ -144,6 +144,7 @@ export default {
   fileUnreadable: "A file could not be read from this computer. Leave it out, and attach it again.",
   forwardedInPart: "Only part of that message is here, so the rest is not forwarded.",
   cutShort: "Not fully attached",
+  changedElsewhere: "Another tab has changed, sent or removed this draft. This is your earlier version.",
   forked: "This draft was changed, sent or erased in another tab. Your version is kept as a new draft.",
   sentElsewhere: "It was sent from another tab, which may have changed it. Your version is kept as a new draft.",
   removedMeanwhile: "It was removed meanwhile.",

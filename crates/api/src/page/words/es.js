@@ -143,6 +143,7 @@ export default {
   fileUnreadable: "No se pudo leer un archivo de este equipo. Quítelo y adjúntelo de nuevo.",
   forwardedInPart: "Ese mensaje solo está aquí en parte, así que el resto no se reenvía.",
   cutShort: "Adjuntado solo en parte",
+  changedElsewhere: "Otra pestaña ha cambiado, enviado o quitado este borrador. Esta es su versión anterior.",
   forked: "Este borrador se cambió, se envió o se borró en otra pestaña. Su versión se guarda como un borrador nuevo.",
   sentElsewhere:
     "Se envió desde otra pestaña, que puede haberlo cambiado. Su versión se guarda como un borrador nuevo.",

@@ -144,6 +144,7 @@ export default {
   fileUnreadable: "Un fichier n’a pas pu être lu sur cet ordinateur. Retirez-le, puis joignez-le à nouveau.",
   forwardedInPart: "Ce message n’est là qu’en partie : le reste n’est pas transféré.",
   cutShort: "Joint en partie seulement",
+  changedElsewhere: "Un autre onglet a modifié, envoyé ou retiré ce brouillon. Ceci est votre version précédente.",
   forked:
     "Ce brouillon a été modifié, envoyé ou effacé dans un autre onglet. Votre version devient un nouveau brouillon.",
   sentElsewhere:

@@ -8,6 +8,10 @@
 
 **Cause.** The browser records the address before `replaceState` takes the token out of it, and the link holds the lasting token.
 
-**Fix to try.** Let a link work once, in exchange for a secret that only the tab has. Or give the locked screen a password field for the token, so that a shared computer needs no link.
+**Tried.** A small server gave Chromium 156 eight ways to drop the address: `replaceState`, `location.replace` to a fragment, to another path, and after `window.stop()`, a 303, and a page with the status 401, 404 or 410 that replaces itself. Each time the token was in the profile's `History`, `Sessions` and `ukm_db`.
+
+**Why no lasting link can be safe.** A lasting link opens its mail in a browser that has never seen the office. The history has the same characters, so the office cannot tell the two apart.
+
+**What is left.** Give up lasting links: a token is typed into a password field, or a link works once. Neither was built. To make only the link of `splitmesh page` work once would leave personal links as they are, and would lock out staff who share the office's link and have no terminal.
 
 **Test.** `tests/browser/open_bugs.test.js`: "the browser's history has no link that works".

@@ -105,7 +105,7 @@ test("a forward whose file is slow to come leaves the next letter alone", async 
 });
 
 test("a forward of a letter that has partly arrived says so", async () => {
-  const token = splitmesh(sender(), ["token", "create", "half", "--can", "send,read", "--outbox-mb", "10"]);
+  const token = splitmesh(sender(), ["token", "create", "half", "--can", "send,read", "--outbox-mb", "16"]);
   const writing = await open(sender(), { token });
   await writing.write({ to: ["office-2"], subject: "Half", text: "The film follows." });
   await writing.attach(film(16 * MIB));
@@ -248,7 +248,7 @@ test("a file is saved though the office takes long over a part of it", async () 
 });
 
 test("a text with a file that can never fit stays a draft", async () => {
-  const owner = person(sender(), "narrow", "--outbox-mb", "10");
+  const owner = person(sender(), "too-narrow", "--outbox-mb", "10");
   const tab = await open(owner, owner);
   await tab.write({ to: ["office-2"], text: "See the film." });
   await tab.attach(film(16 * MIB));

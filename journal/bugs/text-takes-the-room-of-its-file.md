@@ -1,0 +1,13 @@
+# A letter's text can take the room of its file
+
+**Open.** Found by reading [the fix that checks a letter's room](letter-of-9-mib-goes-in-part.md).
+
+**Promise.** [The page's guide](../../docs/page.md): only "a letter of over 12 MiB can run out of room part way".
+
+**How it shows.** A recipient's part of the outbox is 10 MiB, and a personal link sends a text with a file of 9 MiB. The text goes, and the letter reads "Not all sent".
+
+**Cause.** A file of over 8 MiB has a commit of its own, and the check holds no room. A token's first message may fill a recipient's part, but its second only seven eighths. By the code, the same can happen if other mail takes the room between the commits, and to one office of a bulletin that has room only for the text.
+
+**Fix to try.** One command of the store that accepts an upload together with plain messages. `AcceptUpload` takes only the pieces of one file.
+
+**Test.** `page/text_takes_the_room_of_its_file.py`.

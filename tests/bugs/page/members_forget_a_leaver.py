@@ -1,4 +1,4 @@
-"""Two names each have a program's token and then a personal link, and all are revoked: one's before the office grows, and
+"""Two names each have a program's token and then a personal link, and all are revoked: one's before the office grows,
 the other's after. A letter to either must be private at the new member. One on a program's former channel must not.
 
 --control: the two have had only their personal links.

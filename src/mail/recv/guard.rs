@@ -1,20 +1,20 @@
 //! The process between `recv` and its command. If `recv` ends first, in any way, this kills all that the command has
-//! started. Until then it keeps the command's input open, so that half of a message never passes for all.
+//! started, so that half of a message never passes for all.
 //!
 //! Its own input has the message, and ends when `recv` does.
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+use signal_hook::consts::SIGTERM;
 use splitmesh_api::Spool;
 use splitmesh_sharing::MAX_BODY;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, Write};
+use std::os::fd::AsFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::Duration;
@@ -22,82 +22,86 @@ use std::time::Duration;
 #[derive(clap::Args)]
 pub struct Args {
     bytes: u64,
-    command: String,
+    /// Without one, this process is another guard's feeder.
+    command: Option<String>,
 }
 
-enum Event {
-    Fed(io::Result<()>),
-    Ended(io::Result<ExitStatus>),
-    Abandoned,
-}
+/// How the shell ended, or `None` if the command must not go on.
+type Outcome = Option<ExitStatus>;
 
 pub fn run(Args { bytes, command }: Args) -> Result<ExitCode> {
-    for signal in [SIGHUP, SIGINT, SIGQUIT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::new(AtomicBool::new(false)))?;
+    // A service manager sends this to every process at once.
+    signal_hook::flag::register(SIGTERM, Arc::default())?;
+    match command {
+        Some(command) => guard(bytes, &command),
+        None => feed(bytes).map(|()| ExitCode::SUCCESS),
     }
+}
+
+fn guard(bytes: u64, command: &str) -> Result<ExitCode> {
+    // A signal for the terminal or the group of `recv` would end a pipeline's writer before its reader.
+    process::setsid()?;
     process::set_child_subreaper(Some(process::getpid()))?;
 
-    let (news, events) = mpsc::channel();
-    let input = take_in(bytes, news.clone())?;
-    let shell = Command::new("sh").args(["-c", &command]).stdin(input).spawn();
+    let (news, outcomes) = mpsc::channel::<Outcome>();
+    let input = if bytes <= MAX_BODY as u64 { in_memory(bytes)? } else { from_feeder(bytes, news.clone())? };
+    let shell = Command::new("sh").args(["-c", command]).stdin(input).process_group(0).spawn();
     let (mut shell, ended) = (shell.context("cannot run sh")?, news.clone());
-    thread::spawn(move || ended.send(Event::Ended(shell.wait())));
+    thread::spawn(move || ended.send(shell.wait().ok()));
     thread::spawn(move || {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        news.send(Event::Abandoned)
+        news.send(None)
     });
 
-    let (mut is_fed, mut status) = (false, None::<ExitStatus>);
-    let outcome = loop {
-        match events.recv() {
-            Ok(Event::Fed(Ok(()))) => is_fed = true,
-            Ok(Event::Ended(Ok(end))) => status = Some(end),
-            Ok(Event::Fed(Err(error)) | Event::Ended(Err(error))) => break Err(error.into()),
-            Ok(Event::Abandoned) | Err(_) => break Ok(ExitCode::FAILURE),
-        }
-        match status {
-            Some(end) if end.signal().is_some() => break Ok(exit_code(end)),
-            // What it has left running on purpose lives on.
-            Some(end) if is_fed => return Ok(exit_code(end)),
-            Some(end) if !end.success() => break Ok(exit_code(end)),
-            // A process that it has left behind may still be reading.
-            _ => {}
-        }
-    };
-    kill_descendants().and(outcome)
-}
-
-/// As a shell gives it.
-fn exit_code(status: ExitStatus) -> ExitCode {
-    (status.signal().map(|signal| 128 + signal).or(status.code()).unwrap_or(1) as u8).into()
-}
-
-/// Gives the command's input once all of it is here. None of it lies on a disk in the clear.
-fn take_in(bytes: u64, news: Sender<Event>) -> Result<Stdio> {
-    let copy_to = |file: &mut dyn Write| {
-        ensure!(io::copy(&mut io::stdin().take(bytes), file)? == bytes, "only part of the message has come");
-        Ok(())
-    };
-    if bytes <= MAX_BODY as u64 {
-        let mut file = File::from(memfd_create("message", MemfdFlags::CLOEXEC)?);
-        copy_to(&mut file)?;
-        file.rewind()?;
-        news.send(Event::Fed(Ok(())))?;
-        return Ok(file.into());
+    let outcome = outcomes.recv()?;
+    if let Some(code) = outcome.and_then(|status| status.code()) {
+        // What it has left running on purpose lives on, and can still read all of the message.
+        return Ok((code as u8).into());
     }
+    kill_descendants()?;
+    Ok(outcome.and_then(|status| status.signal()).map_or(ExitCode::FAILURE, |signal| (128 + signal as u8).into()))
+}
+
+fn take_in(bytes: u64, file: &mut impl Write) -> Result<()> {
+    ensure!(io::copy(&mut io::stdin().take(bytes), file)? == bytes, "only part of the message has come");
+    Ok(())
+}
+
+fn in_memory(bytes: u64) -> Result<Stdio> {
+    let mut file = File::from(memfd_create("message", MemfdFlags::CLOEXEC)?);
+    take_in(bytes, &mut file)?;
+    file.rewind()?;
+    Ok(file.into())
+}
+
+/// Returns once all of the message is with the feeder, which lives for as long as anything may read it.
+fn from_feeder(bytes: u64, news: Sender<Outcome>) -> Result<Stdio> {
+    let feeder = Command::new("/proc/self/exe").args(["guard", &bytes.to_string()]).stdout(Stdio::piped()).spawn();
+    let mut feeder = feeder.context("cannot start a process")?;
+    let mut pipe = feeder.stdout.take().expect("it is piped");
+    thread::spawn(move || {
+        if !feeder.wait().is_ok_and(|status| status.success()) {
+            let _ = news.send(None);
+        }
+    });
+    ensure!(pipe.read_exact(&mut [0]).is_ok(), "the command was not started");
+    Ok(pipe.into())
+}
+
+/// Writes one byte to say that it has all of the message, and then the message. None of it lies on a disk in the clear.
+fn feed(bytes: u64) -> Result<()> {
     let cannot_copy = || format!("cannot copy it into {}", std::env::temp_dir().display());
     let mut spool = Spool::create(&std::env::temp_dir()).with_context(cannot_copy)?;
-    copy_to(&mut spool).with_context(cannot_copy)?;
-    let (mut body, (reader, mut writer)) = (spool.replay().with_context(cannot_copy)?, io::pipe()?);
+    take_in(bytes, &mut spool).with_context(cannot_copy)?;
+    let mut body = spool.replay().with_context(cannot_copy)?;
+    let mut pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     // It only keeps the pipe open, should this process be killed or fail to read.
-    let mut holder = Command::new("tail");
-    holder.args(["-f", "/dev/null"]).stdin(Stdio::null()).stdout(writer.try_clone()?).stderr(Stdio::null());
-    let mut holder = holder.process_group(0).spawn().context("cannot run tail")?;
-    thread::spawn(move || match io::copy(&mut body, &mut writer) {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => news.send(Event::Fed(Err(error))),
-        _ => news.send(Event::Fed(holder.kill().and_then(|()| holder.wait()).map(drop))),
-    });
-    Ok(reader.into())
+    let holder = Command::new("tail").args(["-f", "/dev/null"]).stdin(Stdio::null()).stderr(Stdio::null()).spawn();
+    let mut holder = holder.context("cannot run tail")?;
+    match pipe.write_all(&[0]).and_then(|()| io::copy(&mut body, &mut pipe)) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(holder.kill().and_then(|()| holder.wait()).map(drop)?),
+    }
 }
 
 /// Each one's children become this process's when it dies, whatever group or session they are in.

@@ -1,4 +1,3 @@
-# Expected to fail: took part of a message for all of it
 """docs/applications.md: "Give the command a time limit of its own", and "If `recv` ends, its command is killed with all
 that it has started".
 

@@ -1,4 +1,3 @@
-# Expected to fail: its command has exited 0
 """docs/applications.md: if the command "exits 0", the message "is collected".
 
 The command reads only a file's first line, starts a helper that lives on, and exits 0. The helper has inherited the

@@ -1,4 +1,3 @@
-# Expected to fail: a hang-up has ended the command
 """`nohup splitmesh recv --exec CMD &` is at work when its terminal closes, and the shell hangs up that job. The command
 must go on, as `recv` does, and get its message once. --control: nothing hangs up.
 """

@@ -16,6 +16,7 @@ mod gathering;
 mod handover;
 mod link;
 mod links;
+mod login_pace;
 mod member_connector;
 mod meter;
 mod notices;

@@ -2,6 +2,7 @@
 //! each as in Happy Eyeballs (RFC 8305), and goes through the proxy.
 
 use super::link::Link;
+use super::login_pace::LoginPace;
 use super::proxy::Proxy;
 use super::resolver::{LookUp, Resolver, look_up};
 use super::transport::{Event, SocketId, Transport, Waker};
@@ -46,6 +47,7 @@ enum Failure {
 
 pub struct Dialler {
     pub proxy: Proxy,
+    login: LoginPace,
     resolver: Resolver,
     dials: FxHashMap<LinkId, Dial>,
     attempts: FxHashMap<SocketId, Attempt>,
@@ -60,8 +62,8 @@ impl Dialler {
     }
 
     pub fn with_look_up(waker: Waker, look_up: LookUp) -> Self {
-        let (proxy, dials, attempts, turns, next_warning) = Default::default();
-        Self { proxy, resolver: Resolver::new(waker, look_up), dials, attempts, turns, next_warning }
+        let (proxy, login, dials, attempts, turns, next_warning) = Default::default();
+        Self { proxy, login, resolver: Resolver::new(waker, look_up), dials, attempts, turns, next_warning }
     }
 
     /// Nothing happens until [`Self::advance`].
@@ -130,6 +132,10 @@ impl Dialler {
     fn try_next(&mut self, now: Time, id: LinkId, transport: &mut impl Transport) -> Option<bool> {
         let dial = self.dials.get_mut(&id)?;
         while let Some(route) = dial.routes.iter_mut().find(|route| route.tried < route.addresses.len()) {
+            if route.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_login) && !self.login.take_turn(now) {
+                self.turns.insert((now + HEAD_START, id));
+                return Some(true);
+            }
             let address = route.addresses[route.tried];
             route.tried += 1;
             match transport.dial(address) {
@@ -151,7 +157,13 @@ impl Dialler {
         let socket = event.socket();
         let attempt = self.attempts.get_mut(&socket)?;
         let (id, is_proxied) = (attempt.link, attempt.tunnel.is_some());
-        let failure = match attempt.on_event(event, transport) {
+        let outcome = attempt.on_event(event, transport);
+        match outcome {
+            Err(Failure::Tunnel(TunnelError::Credentials)) => self.login.on_refused(now),
+            Ok(true) | Err(Failure::Tunnel(TunnelError::Refused(_))) if is_proxied => self.login.on_accepted(),
+            _ => {}
+        }
+        let failure = match outcome {
             Ok(false) => return None,
             Ok(true) => {
                 self.attempts.remove(&socket);

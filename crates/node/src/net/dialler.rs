@@ -160,7 +160,7 @@ impl Dialler {
         let outcome = attempt.on_event(event, transport);
         match outcome {
             Err(Failure::Tunnel(TunnelError::Credentials)) => self.login.on_refused(now),
-            Ok(true) | Err(Failure::Tunnel(TunnelError::Refused(_))) if is_proxied => self.login.on_accepted(),
+            Ok(true) | Err(Failure::Tunnel(TunnelError::Refused(_))) if is_proxied => self.login.on_accepted(now),
             _ => {}
         }
         let failure = match outcome {

@@ -138,3 +138,26 @@ fn gets_no_link_and_is_known(offered: Vec<Vec<u8>>) {
     deliver(&mut old_server, &mut wire, usize::MAX).unwrap();
     assert_eq!(old_key(&old_server), Some(identity(1).public()));
 }
+
+/// An open bug. A fork stands for the second copy of a memory image.
+#[test]
+#[should_panic(expected = "the records give away the sum of their plaintexts")]
+#[allow(unsafe_code)]
+fn two_copies_of_an_open_link_use_no_key_stream_twice() {
+    use std::io::{Read, Write};
+    let ([mut client, _], mut wire) = (shake_hands(&tls(1), usize::MAX).unwrap(), Vec::new());
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    // SAFETY: the child only encrypts, writes and exits, and glibc's allocator is usable after a fork.
+    let child = unsafe { libc::fork() };
+    if child == 0 {
+        let is_sent = client.encrypt(&[1; 64], &mut wire).is_ok() && writer.write_all(&wire).is_ok();
+        // SAFETY: it takes no pointer.
+        unsafe { libc::_exit((!is_sent).into()) };
+    }
+    drop(writer);
+    client.encrypt(&[2; 64], &mut wire).unwrap();
+    let mut sum = vec![0; wire.len()];
+    reader.read_exact(&mut sum).unwrap();
+    sum.iter_mut().zip(wire).for_each(|(sum, term)| *sum ^= term);
+    assert!(!sum.windows(64).any(|run| run == [1 ^ 2; 64]), "the records give away the sum of their plaintexts");
+}

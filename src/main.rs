@@ -131,6 +131,10 @@ impl Command {
     }
 }
 
+/// Mail, keys and shares pass through many buffers. A stolen memory image must not find them in those that were freed.
+#[global_allocator]
+static HEAP: zeroizing_alloc::ZeroAlloc<std::alloc::System> = zeroizing_alloc::ZeroAlloc(std::alloc::System);
+
 fn main() -> ExitCode {
     forbid_core_dumps().and_then(|()| Cli::parse().command.run()).unwrap_or_else(|error| exit::report(&error))
 }

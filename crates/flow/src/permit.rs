@@ -62,6 +62,10 @@ impl StockPermit {
         self.0.z()
     }
 
+    pub fn ledger(&self) -> &Ledger {
+        &self.0
+    }
+
     /// Each carries a share of the stock's seed.
     pub fn lanes(&self) -> &[Lane] {
         self.0.lanes()

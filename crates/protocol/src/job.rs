@@ -15,10 +15,11 @@ pub use share_log::{LogName, ShareLog};
 use crate::store::Content;
 use crate::wire::{Author, AuthorsKey, Manifest, PairSecret, SealedHeader};
 use bytes::Bytes;
+use splitmesh_flow::Ledger;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{
-    Batch, Entropy, Error, Key, Nonce, SeedShare, Shares, Stock, Threads, Train, Unpacked, hash_to_sign,
+    Batch, Entropy, Error, Key, Nonce, Purpose, SeedShare, Shares, Stock, Threads, Train, Unpacked, hash_to_sign,
 };
 use std::io;
 use std::ops::Range;
@@ -42,9 +43,9 @@ pub struct Done {
 
 pub(crate) enum Work {
     /// A message with no key has one drawn and is signed, and the first shares then begin with the rows of stock.
-    Split(Box<(Manifest, Author)>, Vec<(Content, Option<Key>)>, Option<Stock>),
+    Split(Box<(Manifest, Author)>, Vec<(Content, Option<Key>)>, Option<Stock>, Purpose),
     /// Some shares of a message are shared as this train.
-    SplitPatch(Box<(Patch, Train, PatchSecrets)>),
+    SplitPatch(Box<(Patch, Train, PatchSecrets)>, Purpose),
     /// One stripe, while others are still to come.
     Decode(Train, usize, Stripe),
     /// All stripes, in order.
@@ -54,6 +55,7 @@ pub(crate) enum Work {
         columns: Range<u64>,
         rows: usize,
         seed: (usize, usize),
+        purpose: Purpose,
     },
     Seal(Box<Sealing>),
     /// Writes so many bytes of arriving mail to the scratch disk.
@@ -114,7 +116,7 @@ impl Job {
     pub fn bytes(&self) -> usize {
         match &self.work {
             Work::Split(of, ..) => needed_bytes(&of.0.train),
-            Work::SplitPatch(of) => needed_bytes(&of.0.of.train) + needed_bytes(&of.1),
+            Work::SplitPatch(of, _) => needed_bytes(&of.0.of.train) + needed_bytes(&of.1),
             Work::Join(of, _) => needed_bytes(&of.0.train),
             Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
             Work::Draw { columns, rows, .. } => (columns.end - columns.start) as usize * rows,
@@ -141,15 +143,22 @@ impl Job {
     pub fn run_with(self, threads: Threads, entropy: &mut dyn Entropy) -> Done {
         let Self { peer, ticket, work } = self;
         let output = match work {
-            Work::Split(of, messages, stock) => Output::Split(split(&of, threads, messages, stock, entropy)),
-            Work::SplitPatch(of) => {
+            Work::Split(of, messages, stock, purpose) => {
+                Output::Split(split(&of, threads, messages, stock, purpose, entropy))
+            }
+            Work::SplitPatch(of, purpose) => {
                 let (patch, train, secrets) = *of;
-                Output::Split(patch.split(&train, secrets, threads, entropy).map(|(keys, shares)| (keys, shares, None)))
+                let split = patch.split(&train, secrets, threads, purpose, entropy);
+                Output::Split(split.map(|(keys, shares)| (keys, shares, None)))
             }
             Work::Decode(train, at, stripe) => {
                 decode(&train, threads, at, stripe).map_or_else(Output::Unreadable, Output::Decoded)
             }
-            Work::Draw { columns, rows, seed } => Output::Drawn(Batch::draw(columns, rows, seed, entropy)),
+            Work::Draw { columns, rows, seed, purpose } => {
+                let entropy =
+                    &mut purpose.and(columns.start.to_le_bytes()).and(columns.end.to_le_bytes()).hedge(entropy);
+                Output::Drawn(Batch::draw(columns, rows, seed, entropy))
+            }
             Work::Seal(sealing) => {
                 let Sealing { secret, author, public, mail } = *sealing;
                 let seal = |(header, content)| secret.seal_mail(&author, &public, &header, &content, entropy);
@@ -173,30 +182,39 @@ impl Job {
     }
 }
 
+/// What every draw for shares begins with: their recipient, and the ledger that says which relays see them.
+pub(crate) fn purpose(peer: OfficeId, ledger: &Ledger) -> Purpose {
+    Purpose::default().and(peer.0.to_le_bytes()).and(postcard::to_stdvec(ledger).expect("a ledger is plain data"))
+}
+
 fn needed_bytes(train: &Train) -> usize {
     train.shape().needed() * train.width()
 }
 
 fn split(
-    (Manifest { incarnation, seqs, train, .. }, author): &(Manifest, Author),
+    (manifest, author): &(Manifest, Author),
     threads: Threads,
     messages: Vec<(Content, Option<Key>)>,
     stock: Option<Stock>,
+    purpose: Purpose,
     entropy: &mut dyn Entropy,
 ) -> Result<Split, Error> {
+    let Manifest { incarnation, seqs, train, .. } = manifest;
     let (contents, keys): (Vec<Content>, Vec<Option<Key>>) = messages.into_iter().unzip();
-    let fresh: Vec<usize> = (0..keys.len()).filter(|nth| keys[*nth].is_none()).collect();
-    let mut draw = |nth: usize| {
-        let hash = hash_to_sign(threads, &contents[nth].envelope, &contents[nth].body)?;
-        Ok(Key::draw(&train.shapes()[nth], entropy)?.with_signature(author.sign(*incarnation, seqs[nth], hash)))
-    };
-    let key_for = |(nth, key): (usize, Option<Key>)| key.map_or_else(|| draw(nth), Ok);
-    let mut keys: Vec<Key> = keys.into_iter().enumerate().map(key_for).collect::<Result<_, Error>>()?;
+    let hashed = |nth: usize| Ok((nth, hash_to_sign(threads, &contents[nth].envelope, &contents[nth].body)?));
+    let fresh: Vec<_> = (0..keys.len()).filter(|nth| keys[*nth].is_none()).map(hashed).collect::<Result<_, Error>>()?;
+    let purpose = fresh.iter().fold(purpose.and(manifest.encode()), |purpose, (_, hash)| purpose.and(hash));
+    let entropy = &mut stock.as_ref().map_or(purpose, |stock| stock.add_to(purpose)).hedge(entropy);
+    let mut keys: Vec<Key> = keys.into_iter().map(Option::unwrap_or_default).collect();
+    for &(nth, hash) in &fresh {
+        keys[nth] =
+            Key::draw(&train.shapes()[nth], entropy)?.with_signature(author.sign(*incarnation, seqs[nth], hash));
+    }
     let messages: Vec<_> =
         keys.iter().zip(&contents).map(|(key, content)| (key, &content.envelope, &content.body[..])).collect();
     let mut shares = train.split(threads, &messages)?;
     let nonce = stock.map(|stock| stock.spend(train, threads, (&mut keys, &mut shares), entropy)).transpose()?;
-    fresh.into_iter().for_each(|nth| shares.bind(nth, &mut keys[nth]));
+    fresh.into_iter().for_each(|(nth, _)| shares.bind(nth, &mut keys[nth]));
     Ok((keys, shares, nonce))
 }
 
@@ -233,3 +251,6 @@ impl std::fmt::Debug for Done {
         write!(f, "Done({} for office {})", self.ticket, self.peer.0)
     }
 }
+
+#[cfg(test)]
+mod tests;

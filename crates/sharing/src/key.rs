@@ -11,6 +11,12 @@ const SIGNED_LEN: usize = SIGNATURE_LEN + size_of::<u64>();
 /// A source of key bytes. Production uses [`OsEntropy`]; the simulator uses a seeded one.
 pub trait Entropy {
     fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error>;
+
+    /// The key of a [hedge](crate::Purpose::hedge).
+    fn secret(&mut self) -> Result<[u8; blake3::KEY_LEN], Error> {
+        let mut secret = [0; blake3::KEY_LEN];
+        self.fill(&mut secret).map(|()| secret)
+    }
 }
 
 /// The operating system's generator, with nothing in between.

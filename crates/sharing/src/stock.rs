@@ -6,7 +6,7 @@
 
 use crate::codec::Codec;
 use crate::train::add;
-use crate::{Entropy, Error, Key, Shape, Shares, Threads, Train};
+use crate::{Entropy, Error, Key, Purpose, Shape, Shares, Threads, Train};
 use splitmesh_planted::{Bug, is_planted};
 use std::ops::Range;
 
@@ -17,9 +17,9 @@ pub type Nonce = [u8; 16];
 
 pub type SeedShare = [u8; SEED_LEN];
 
-/// The secret behind the masks of one batch.
-#[derive(Clone, Copy)]
-pub struct Seed([u8; SEED_LEN]);
+/// The secret behind the masks of one batch. In a box, it leaves no copies where its batch has been.
+#[derive(Clone)]
+pub struct Seed(Box<[u8; SEED_LEN]>);
 
 impl Seed {
     /// A seed has this many shares, of which a sender uses the first few.
@@ -79,11 +79,18 @@ impl Batch {
         let shares =
             Codec::Narrow.encode(Threads::Current, &shape, &fragments.iter().map(|it| &it[..]).collect::<Vec<_>>());
         let shares = shares.as_chunks().0.get(..n).ok_or(Error::BadTrain)?.to_vec();
-        Ok((Self { start: columns.start, width, bytes, seed: Seed(fragments[z]) }, shares))
+        Ok((Self { start: columns.start, width, bytes, seed: Seed(fragments[z].into()) }, shares))
     }
 
     pub fn end(&self) -> u64 {
         self.start + self.width as u64
+    }
+
+    /// Wipes what it has of these columns. Once spent, they would give a thief of this memory some shares of that mail.
+    pub fn erase(&mut self, columns: Range<u64>) {
+        let [from, to] =
+            [columns.start, columns.end].map(|it| (it.clamp(self.start, self.end()) - self.start) as usize);
+        self.bytes.chunks_mut(self.width).for_each(|row| row[from..to].fill(0));
     }
 
     /// Empty past the last one.
@@ -107,10 +114,17 @@ impl Stock {
             let batch = batches.find(|batch| (batch.start..batch.end()).contains(&start))?;
             let within = (start - batch.start) as usize..(batch.end().min(columns.end) - batch.start) as usize;
             let bytes = rows.iter().map(|row| batch.row(*row).get(within.clone())).collect::<Option<Vec<_>>>()?;
-            parts.push(Batch { start, width: within.len(), bytes: bytes.concat(), seed: batch.seed });
+            parts.push(Batch { start, width: within.len(), bytes: bytes.concat(), seed: batch.seed.clone() });
             start += within.len() as u64;
         }
         Some(Self { rows, parts })
+    }
+
+    /// The same mail with other stock must get other keys.
+    pub fn add_to(&self, purpose: Purpose) -> Purpose {
+        let rows: Vec<u8> = self.rows.iter().flat_map(|row| row.to_le_bytes()).collect();
+        let bounds = self.parts.iter().flat_map(|part| [part.start, part.end()]);
+        bounds.map(u64::to_le_bytes).fold(purpose.and(rows), Purpose::and)
     }
 
     /// What the first shares begin with.

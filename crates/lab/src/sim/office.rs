@@ -169,6 +169,12 @@ impl Entropy for Randomness<'_> {
         let failure = || splitmesh_sharing::Error::Entropy("a simulated failure".into());
         self.0.as_mut().map(|random| random.fill(bytes)).ok_or_else(failure)
     }
+
+    /// From a generator beside the run's own, which also draws its delays and faults.
+    fn secret(&mut self) -> Result<[u8; 32], splitmesh_sharing::Error> {
+        let (mut beside, mut secret) = (self.0.as_ref().map(|it| fastrand::Rng::with_seed(!it.get_seed())), [0; 32]);
+        Randomness(beside.as_mut()).fill(&mut secret).map(|()| secret)
+    }
 }
 
 /// Returns how long it takes, and its result.

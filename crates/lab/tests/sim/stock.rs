@@ -221,13 +221,13 @@ fn a_train_on_stock_stays_under_its_cap_when_every_relay_is_replaced_and_it_is_r
     assert!(count_of(&sim, "share sent to a copy") > 0);
 }
 
-/// Two runs of one seed stand for two copies of a memory image, whose kernels then draw afresh.
-fn key_bytes_in_common() -> usize {
+/// Two runs of one seed stand for two copies of a memory image, whose kernels then draw from these seeds.
+fn key_bytes_in_common(kernels: [u64; 2]) -> usize {
     let [one, other] = [1, 2].map(|copy| {
         let mut sim = thin_network(72);
         stock_up(&mut sim);
-        sim.reseed(SENDER, copy);
-        let row = sim.send(SENDER, RECIPIENT, 10_000 + copy as usize);
+        sim.reseed(SENDER, kernels[copy - 1]);
+        let row = sim.send(SENDER, RECIPIENT, 10_000 + copy);
         let key = |sim: &Sim| Some(sim.key_of(sim.id(row)?)?.to_vec());
         assert!(sim.run_until(minutes(1), |sim| key(sim).is_some()));
         key(&sim).unwrap()
@@ -237,9 +237,10 @@ fn key_bytes_in_common() -> usize {
 
 #[test]
 fn a_machine_that_is_resumed_twice_uses_no_key_twice() {
-    assert_eq!(key_bytes_in_common(), 0);
+    assert_eq!(key_bytes_in_common([1, 2]), 0);
+    assert_eq!(key_bytes_in_common([1, 1]), 0, "with kernels that give the same bytes");
     plant(Some(Bug::NonceInImage));
-    assert!(key_bytes_in_common() > 0, "the test cannot see stock that serves twice");
+    assert!(key_bytes_in_common([1, 2]) > 0, "the test cannot see stock that serves twice");
 }
 
 #[test]

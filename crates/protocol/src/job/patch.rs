@@ -6,7 +6,7 @@
 
 use super::PatchSecrets;
 use crate::wire::{Manifest, TransferId};
-use splitmesh_sharing::{Entropy, Envelope, Error, Key, Shares, Threads, Train, payload_len};
+use splitmesh_sharing::{Entropy, Envelope, Error, Key, Purpose, Shares, Threads, Train, payload_len};
 
 const HEAD_LEN: usize = 4;
 
@@ -42,11 +42,12 @@ impl Patch {
         train: &Train,
         (message, message_key, key): PatchSecrets,
         threads: Threads,
+        purpose: Purpose,
         entropy: &mut dyn Entropy,
     ) -> Result<(Vec<Key>, Shares), Error> {
         let body = self.body(&self.of.train.split(threads, &[(&message_key, &message.envelope, &message.body)])?);
         let is_new = key.is_none();
-        let mut key = key.map_or_else(|| Key::draw(train.shape(), entropy), Ok)?;
+        let mut key = key.map_or_else(|| Key::draw(train.shape(), &mut purpose.and(&body).hedge(entropy)), Ok)?;
         let shares = train.split(threads, &[(&key, &Envelope::default(), &body)])?;
         if is_new {
             shares.bind(0, &mut key);

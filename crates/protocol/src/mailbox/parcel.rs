@@ -17,8 +17,8 @@ use minicbor::{Decode, Decoder, Encode};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::{Identity, NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::{
-    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, MIN_PAYLOAD, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
-    is_readable,
+    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, MIN_PAYLOAD, Purpose, SIGNATURE_LEN, TAG_LEN, TagKey,
+    encapsulate, is_readable,
 };
 
 /// As 0.5 and 0.6 sealed it, with no hash of a key.
@@ -339,12 +339,14 @@ impl PairSecret {
         content: &Content,
         entropy: &mut dyn Entropy,
     ) -> Result<Bytes, Error> {
-        let (capsule, encapsulated) = encapsulate(public, entropy)?;
+        let (envelope, mut described) = (content.envelope.encode()?, Vec::new());
+        cbor::append(&(header, <&ByteSlice>::from(&envelope[..])), &mut described);
+        let purpose = Purpose::default().and(public).and(&described).and(&content.body);
+        let (capsule, encapsulated) = encapsulate(public, &mut purpose.hedge(entropy))?;
         let (kind, labels) = self.labels(header, &content.envelope);
         let mut parcel = self.head(author, kind, &[&labels[..], &capsule[..]].concat());
         let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
-        let envelope = content.envelope.encode()?;
-        cbor::append(&(header, <&ByteSlice>::from(&envelope[..])), &mut parcel);
+        parcel.extend(described);
         let mut framed_envelope = Vec::new();
         cbor::append(&<&ByteSlice>::from(&envelope[..]), &mut framed_envelope);
         let least = parcel.len() - framed_envelope.len() + MIN_PAYLOAD;

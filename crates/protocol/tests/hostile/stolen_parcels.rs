@@ -96,6 +96,16 @@ impl Carrier {
 }
 
 #[test]
+fn a_kernel_that_repeats_itself_gives_no_two_parcels_the_same_capsule() {
+    let [one, other] = ["yes", "no!"].map(|words| {
+        let mut carrier = Carrier::new(&mut field_office(), &NETWORK);
+        let header = carrier.header(Item::Message { seq: 0, in_doubt: false });
+        carrier.seal(FROM_THIEF, &header, &Content::of_bytes(words))
+    });
+    assert!(one.chunks_exact(64).zip(other.chunks_exact(64)).all(|(one, other)| one != other));
+}
+
+#[test]
 fn a_parcel_is_released_only_under_its_makers_name_unaltered_and_once() {
     let mut world = field_office();
     let mut carrier = Carrier::new(&mut world, &NETWORK);

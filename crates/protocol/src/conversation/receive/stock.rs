@@ -5,6 +5,7 @@ use crate::wire::{Bits, Spend, StockAck, StockFrame};
 use crate::{OfficeTuning, Time};
 use splitmesh_sharing::{Batch, Seed, SeedShare, Stock};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// An ack lists so many batches, in case the one before it was lost.
 const BATCHES_ACKED: usize = 2;
@@ -29,6 +30,19 @@ struct Held {
 impl Held {
     fn usable(&self) -> Option<&Batch> {
         if let Content::Usable(batch) = &self.content { Some(batch) } else { None }
+    }
+
+    /// Erases what it has of these columns, for good. Returns whether none of them had been spent.
+    fn spend(&mut self, columns: Range<u64>) -> bool {
+        let Content::Usable(batch) = &mut self.content else { return true };
+        batch.erase(columns.clone());
+        let within = |column: u64| column.saturating_sub(batch.start).min(self.columns.into()) as u16;
+        let mut is_new = true;
+        for column in within(columns.start)..within(columns.end) {
+            is_new &= !self.spent.contains(column);
+            self.spent.insert(column);
+        }
+        is_new
     }
 
     fn bytes(&self) -> usize {
@@ -74,7 +88,10 @@ impl HeldStock {
     /// Takes a frame that it wants. Returns whether its batch now has its seed and all its rows.
     pub fn add(&mut self, now: Time, &StockFrame { header, data, .. }: &StockFrame) -> bool {
         let (start, width, needed) = (header.start, usize::from(header.columns), usize::from(header.z) + 1);
-        self.floor = self.floor.max(start.saturating_sub(header.unspent.into()));
+        let floor = self.floor.max(start.saturating_sub(header.unspent.into()));
+        // The train that spent them may never have arrived.
+        self.batches.values_mut().for_each(|held| _ = held.spend(self.floor..floor));
+        self.floor = floor;
         self.batches.retain(|start, held| start + u64::from(held.columns) > self.floor);
         let held = self.batches.entry(start).or_insert_with(|| Held {
             content: Content::Arriving(vec![0; width * usize::from(header.rows())], Vec::with_capacity(needed)),
@@ -105,16 +122,10 @@ impl HeldStock {
     pub fn take(&mut self, spend: &Spend) -> Vec<Vec<u8>> {
         let (columns, rows) = (spend.range(), spend.rows());
         let whole = self.batches.values().filter(|held| rows.iter().all(|row| held.have.contains(*row)));
-        let Some(stock) = Stock::cut(whole.filter_map(Held::usable), columns.clone(), rows.clone()) else {
-            return Vec::new();
-        };
+        let stock = Stock::cut(whole.filter_map(Held::usable), columns.clone(), rows.clone());
         let mut is_new = true;
-        for (start, held) in self.batches.range_mut(..columns.end) {
-            let within = |column: u64| column.saturating_sub(*start).min(held.columns.into()) as u16;
-            for column in within(columns.start)..within(columns.end) {
-                is_new &= !held.spent.contains(column);
-                held.spent.insert(column);
-            }
+        for held in self.batches.values_mut() {
+            is_new &= held.spend(columns.clone());
         }
         while let Some(first) =
             self.batches.first_entry().filter(|first| first.get().spent.count() >= first.get().columns.into())
@@ -122,7 +133,7 @@ impl HeldStock {
             let (start, held) = first.remove_entry();
             self.floor = self.floor.max(start + u64::from(held.columns));
         }
-        if is_new { stock.masked(&spend.nonce) } else { Vec::new() }
+        stock.filter(|_| is_new).map_or(Vec::new(), |stock| stock.masked(&spend.nonce))
     }
 
     /// Drops what its sender can no longer spend. Returns when to look again.
@@ -138,5 +149,35 @@ impl HeldStock {
         let ack =
             StockAck { room_kib: u16::try_from(self.room(cx) >> 10).unwrap_or(u16::MAX), batches: newest.collect() };
         (ack != StockAck::default()).then_some(ack)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Incarnation;
+    use crate::wire::{Body, StockHeader};
+    use splitmesh_sharing::TagKey;
+
+    /// One row of four columns.
+    fn add_batch(stock: &mut HeldStock, start: u64, unspent: u32) {
+        for (row, data) in [(0, &[7; 4][..]), (1, &[])] {
+            let (incarnation, seed_share) = (Incarnation(1), [3; 32]);
+            let header = StockHeader { incarnation, start, row, z: 1, unspent, columns: 4, seed_share };
+            let body = StockFrame::seal(&header, data, &TagKey::derive(&[0; 32], b""));
+            let Ok(Body::Stock(frame)) = Body::parse(&body) else { panic!("it is no stock") };
+            stock.add(Time::default(), &frame);
+        }
+    }
+
+    #[test]
+    fn spent_stock_leaves_its_recipients_memory_whether_or_not_its_train_arrives() {
+        let mut stock = HeldStock::default();
+        let first_row = |stock: &HeldStock| stock.batches[&0].usable().unwrap().bytes.clone();
+        add_batch(&mut stock, 0, 0);
+        assert_eq!(stock.take(&Spend { start: 1, columns: 1, row_bits: 1, nonce: [0; 16] }).len(), 1);
+        assert_eq!(first_row(&stock), [7, 0, 7, 7]);
+        add_batch(&mut stock, 4, 1);
+        assert_eq!(first_row(&stock), [0, 0, 0, 7]);
     }
 }

@@ -8,7 +8,7 @@ use crate::Time;
 use crate::conversation::context::Context;
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
-use crate::job::{Drawn, Work};
+use crate::job::{Drawn, Work, purpose};
 use crate::wire::{Bits, Serial, Spend, StockAck, StockFrame, StockHeader};
 use splitmesh_flow::{Ahead, Lane, Slot, StockPermit};
 use splitmesh_planted::{Bug, is_planted};
@@ -134,7 +134,8 @@ impl OwnStock {
         }
         if let Some(permit) = self.permit.as_ref().filter(|_| self.rows() * width <= self.their_room) {
             let (columns, seed) = (self.end..self.end + width as u64, (permit.lanes().len(), permit.z().into()));
-            let ticket = cx.start_job(Work::Draw { columns, rows: self.rows(), seed });
+            let purpose = purpose(cx.peer, permit.ledger());
+            let ticket = cx.start_job(Work::Draw { columns, rows: self.rows(), seed, purpose });
             self.next = Some((Stage::Drawing { ticket }, now).into());
             self.end += width as u64;
         }
@@ -248,12 +249,20 @@ impl OwnStock {
             return None;
         }
         let row_bits = rows.iter().map(|row| 1 << row).sum();
+        let stock = self.take(end, rows)?;
+        Some((Spend { start, columns: (end - start) as u16, row_bits, nonce: Default::default() }, stock))
+    }
+
+    /// Gives these rows of the next columns, up to `end`, and erases those columns in every row.
+    fn take(&mut self, end: u64, rows: Vec<u16>) -> Option<Stock> {
+        let start = self.spent_below;
         let stock = Stock::cut(self.held.iter().map(|held| &held.batch), start..end, rows)?;
         if !is_planted(Bug::StockSpentTwice) {
             self.spent_below = end;
             self.held.retain(|held| held.batch.end() > end);
+            self.held.iter_mut().for_each(|held| held.batch.erase(start..end));
         }
-        Some((Spend { start, columns: (end - start) as u16, row_bits, nonce: Default::default() }, stock))
+        Some(stock)
     }
 
     fn note_sent(&mut self, cx: &Context, payload: usize, begins_burst: bool) {
@@ -265,5 +274,21 @@ impl OwnStock {
             wasted: wasted * fade,
             at: cx.now,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spent_stock_leaves_its_senders_memory() {
+        let seed = Seed::join(&[(0, [1; 32]), (1, [2; 32])]).unwrap();
+        let batch = Batch { start: 0, width: 3, bytes: vec![7; 6], seed };
+        let held = Held { batch, rows: Bits::default(), begun_at: Time::default() };
+        let mut stock = OwnStock { held: [held].into(), ..OwnStock::default() };
+        assert!(stock.take(2, vec![0]).is_some());
+        assert_eq!(stock.held[0].batch.bytes, [0, 0, 7, 0, 0, 7]);
+        assert!(stock.take(3, vec![0]).is_some() && stock.held.is_empty());
     }
 }

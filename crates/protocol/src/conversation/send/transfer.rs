@@ -9,7 +9,7 @@ use super::rescue::Stuck;
 use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
-use crate::job::{Patch, PatchSecrets, Split, Work};
+use crate::job::{Patch, PatchSecrets, Split, Work, purpose};
 use crate::links::backoff;
 use crate::store::{Command, Keying, Load, Message, PatchKeying};
 use crate::wire::{
@@ -117,7 +117,7 @@ impl Transfer {
         let (positions, rescues) = (messages.iter().map(|message| message.position).collect(), messages[0].rescues);
         let is_new = messages[0].keying.is_none();
         let (spend, stock) = spent.unzip();
-        let cache = split(cx, &manifest, messages, stock);
+        let cache = split(cx, (&manifest, checked.ledger()), messages, stock);
         Self {
             rescues: rescues.max(manifest.rescue),
             ..Self::new(queue, positions, (manifest, spend), (checked, is_new), cache, turn)
@@ -131,7 +131,8 @@ impl Transfer {
         (message, keying): (&Message, &Keying),
         turn: Time,
     ) -> Self {
-        let cache = split_patch(cx, patch, &train, (message.content.clone(), keying.key.clone(), None));
+        let cache =
+            split_patch(cx, patch, (&train, checked.ledger()), (message.content.clone(), keying.key.clone(), None));
         let manifest = Manifest {
             incarnation: queue.incarnation,
             sharing: cx.incarnation(),
@@ -312,13 +313,18 @@ impl Transfer {
         if !shapes.eq(of.train.shapes().iter().map(Some)) {
             return false;
         }
+        let ledger = match &self.stage {
+            Stage::Checked(checked, _) => checked.ledger(),
+            Stage::Syncing(unsynced) => unsynced.ledger(),
+            Stage::Permitted(permit) => permit.ledger(),
+        };
         self.cache = match (&self.patch, &messages[..]) {
-            (None, _) => split(cx, &self.manifest, messages, None),
+            (None, _) => split(cx, (&self.manifest, ledger), messages, None),
             (
                 Some(patch),
                 [Message { content, keying: Some(Keying { key, patch_key: own @ Some(_), .. }), rescues, .. }],
             ) if *rescues == self.manifest.rescue => {
-                split_patch(cx, patch, &self.manifest.train, (content.clone(), key.clone(), own.clone()))
+                split_patch(cx, patch, (&self.manifest.train, ledger), (content.clone(), key.clone(), own.clone()))
             }
             (Some(_), _) => return false,
         };
@@ -512,15 +518,21 @@ fn names_stock(ledger: &Ledger, spend: &Spend, index: u16) -> bool {
     !(ledger.first_wave() - (lacking - 1)..ledger.first_wave()).contains(&index)
 }
 
-fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>, stock: Option<Stock>) -> Cache {
+fn split(
+    cx: &mut Context,
+    (manifest, ledger): (&Manifest, &Ledger),
+    messages: Vec<Message>,
+    stock: Option<Stock>,
+) -> Cache {
     let messages =
         messages.into_iter().map(|message| (message.content, message.keying.map(|keying| keying.key))).collect();
     let of = Box::new((manifest.clone(), cx.author()));
-    Cache::Splitting { ticket: cx.start_job(Work::Split(of, messages, stock)) }
+    Cache::Splitting { ticket: cx.start_job(Work::Split(of, messages, stock, purpose(cx.peer, ledger))) }
 }
 
-fn split_patch(cx: &mut Context, patch: &Patch, train: &Train, secrets: PatchSecrets) -> Cache {
-    Cache::Splitting { ticket: cx.start_job(Work::SplitPatch(Box::new((patch.clone(), train.clone(), secrets)))) }
+fn split_patch(cx: &mut Context, patch: &Patch, (train, ledger): (&Train, &Ledger), secrets: PatchSecrets) -> Cache {
+    let of = Box::new((patch.clone(), train.clone(), secrets));
+    Cache::Splitting { ticket: cx.start_job(Work::SplitPatch(of, purpose(cx.peer, ledger))) }
 }
 
 /// The shares that the recipient has of a stripe. `None` if they are enough.

@@ -45,6 +45,6 @@ every column. It says nothing of BLAKE3 itself.
 
 ## What is left
 
-Whoever holds the image has the stock and its seeds. Two copies that each draw a new batch give it the same column numbers, and a recipient that
+Whoever holds the image has the [unspent](bugs/memory-image-opens-earlier-mail.md) stock and its seeds. Two copies that each draw a new batch give it the same column numbers, and a recipient that
 hears both may mix their rows. By reading, that leaks nothing and fails the digest. It was not run. The record of real processes counts rows against
 their messages, but only the simulator counts the shares of a seed.

@@ -1,6 +1,6 @@
 # After Ctrl-C, an importer takes half a message for all of it
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+**Found by.** An independent tester (a model) in 0.7.0.
 
 **Promise.** "If `recv` ends, its command is killed with all that it has started", and "Give the command a time limit of its own" (docs/applications.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The command shares the process group of `recv`, so the signal ends the filter at once. `timeout` has taken the importer out of that group. The guard acts only once `recv` has gone.
 
-**Fix to try.** Start the shell in a process group of its own, so that only the guard ends any of it. A command that reads the terminal would then stop.
+**Fix.** The guard and its command have [a session of their own](../guard-in-its-own-session.md), so only the guard ends any of it. The command can no longer open the terminal.
 
 **Test.** `applications/ctrl_c_leaves_half_a_message.py`

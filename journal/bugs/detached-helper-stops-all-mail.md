@@ -1,6 +1,6 @@
 # A helper that a command leaves running stops `recv --exec` at a large file
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+**Found by.** An independent tester (a model) in 0.7.0.
 
 **Promise.** If the command exits 0, the message is collected (docs/applications.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The helper has inherited the pipe. The guard (src/mail/recv/guard.rs) waits with no limit until that has been read or closed, since an importer that is left behind may need it.
 
-**Fix to try.** Once the shell has exited 0 and the pipe has not moved for a while, report the success, and go on feeding it in the background.
+**Fix.** The guard exits when the shell does. [A feeder](../guard-in-its-own-session.md) goes on serving the pipe for as long as anything holds it.
 
 **Test.** `applications/detached_helper_stops_all_mail.py`

@@ -10,3 +10,5 @@ for which it sends SIGHUP and SIGCONT. The test shows that a paused process besi
 **Test.** `guard_hangs_up_its_group`.
 
 **Wrong guess.** That a pause takes a moment to set in on a busy machine. The second failure had 17 relays working for seconds.
+
+**Since then.** That fix was [replaced](../guard-in-its-own-session.md). The test stands.

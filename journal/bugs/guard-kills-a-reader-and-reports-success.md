@@ -12,3 +12,5 @@ For one of 9 MiB the importer is killed, and the message reads `collected`.
 **Fix.** After exit code 0 the guard waits until the rest has been read, or the pipe is closed. A process that keeps the pipe and never reads it now holds up its reader.
 
 **Test.** `applications/detached_importer_is_killed_and_its_mail_collected.py`.
+
+**Since then.** That fix was [replaced](../guard-in-its-own-session.md). The test stands.

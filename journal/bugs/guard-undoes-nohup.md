@@ -1,6 +1,6 @@
 # Under `nohup`, a hang-up ends the command of `recv --exec`
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+**Found by.** An independent tester (a model) in 0.7.0.
 
 **Promise.** A command gets a message again only if it has failed, or after a crash (docs/applications.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The guard (src/mail/recv/guard.rs) installs a handler for SIGHUP, SIGINT, SIGQUIT and SIGTERM. A program that it starts gets the default action for those, even if they were ignored.
 
-**Fix to try.** Leave a signal alone that is ignored already, or give the shell [a process group of its own](ctrl-c-leaves-half-a-message.md).
+**Fix.** No hang-up reaches [the guard's own session](../guard-in-its-own-session.md), and it now handles only SIGTERM.
 
 **Test.** `applications/guard_undoes_nohup.py`

@@ -18,6 +18,7 @@ measured. The lab switches the setting on, so that its seeds and figures stay as
 host. Stock could be spent only once most relays have answered a ping that left after the message came, since only one copy can go on with a TLS link.
 That costs a round trip for each such message, on the thin links that stock is for.
 
-**What is left.** A key is only as good as the source that it is drawn from: if the host does not tell the kernel, both copies may draw the same bytes
-until it next reseeds. By reading, both copies also write on the TLS links that were open, with the same nonces, until those break. Neither was run.
-The rest of W24 has no fix: an office's provider carries all its shares, and a relay must know where to forward.
+**Since then.** Stock is [masked](../masked-stock.md) and on by default. Copies whose kernels give the same bytes still drew the same key (K16), until
+[each draw was tied to its purpose](../hedged-draws.md).
+
+**What is left.** [The open TLS links](resumed-links-repeat-their-nonces.md). The rest of W24 has no fix: an office's provider carries all its shares, and a relay must know where to forward.

@@ -10,5 +10,5 @@
 
 **Test.** `doctor_tells_a_proxy_that_is_down_from_one_that_wants_a_login_or_forbids_the_port` checks the words.
 
-**Left.** The tester also saw about 1,000 refused logins in 20 s, which may lock an account. That was not changed. Its office had been running. One that starts with a wrong login tried 69 times in 25 s at an HTTP
+**Left.** The tester also saw about 1,000 refused logins in 20 s, which may lock an account. That was [fixed later](refused-login-is-tried-without-end.md). Its office had been running. One that starts with a wrong login tried 69 times in 25 s at an HTTP
 proxy, and under 200 times in 30 s at a SOCKS one, also with mail waiting.

@@ -100,7 +100,6 @@ impl Access {
         self.scoped.as_ref().is_some_and(|token| token.is_personal()) && !self.allows(Way::Read, Some(channel))
     }
 
-    /// The refusal does not name `channel`, which may be that of another's message.
     pub fn require_channel(&self, way: Way, channel: Option<&str>) -> Result<()> {
         let verb = match way {
             Way::Send => "sends only on",

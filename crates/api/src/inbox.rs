@@ -370,11 +370,9 @@ pub async fn bytes(api: App, access: Access, Id(id): Id, headers: HeaderMap) -> 
     Ok((status, AS_ATTACHMENT, whole, part, [(header::CONTENT_LENGTH, length)], body).into_response())
 }
 
-/// A message in the inbox, provided that the token opens its channel.
+/// A message in the inbox. Ids can be guessed, so one on a channel that the token does not read counts as absent.
 pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<Option<InboxRow>> {
-    let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
-    access.require_channel(Way::Read, row.channel.as_deref())?;
-    Ok(Some(row))
+    Ok(api.office.reader().in_inbox(id)?.filter(|row| access.allows(Way::Read, row.channel.as_deref())))
 }
 
 pub fn check_addressed_here(api: &Api, id: MessageId) -> Result<()> {

@@ -17,7 +17,7 @@ def test():
     a, b = net.offices
     program, path = b.scoped("stock", "--can", "read", "--channel", "stock"), b.dir / "token-stock.toml"
     id = deliver(a, b, b"salaries", "&channel=pay")
-    need(program.call("GET", f"/v1/inbox/{id}")[0] == 403, "the sound token is not refused")
+    need(program.call("GET", f"/v1/inbox/{id}")[0] == 404, "the sound token is not refused")
     record = bytearray(path.read_bytes())
     record[record.index(b"channels")] ^= 0x20 if CONTROL else 0x40
     path.write_bytes(record)

@@ -52,13 +52,15 @@ def tokens(office, other):
     yield "its sent mail", [it["id"] for it in amina.json("GET", "/v1/messages")["messages"]], [sent]
     yield "its inbox", [it["id"] for it in amina.inbox() if it["channel"] != "default"], [own]
     yield "its channels", {it["channel"] for it in amina.get("/v1/inbox/channels")["channels"]} - {"default"}, {"a"}
-    closed = [f"POST messages?to={other}&channel=a", f"GET inbox/{johns}", f"DELETE inbox/{johns}", "GET backup"]
+    yield "another's mail", [amina.call(method, f"/v1/inbox/{johns}")[0] for method in ("GET", "DELETE")], [404, 204]
+    yield "that mail afterwards", office.call("GET", f"/v1/inbox/{johns}")[0], 200
+    closed = [f"POST messages?to={other}&channel=a", "GET backup"]
     for method, path in map(str.split, [*closed, "POST inbox/claim?channel=j", "POST inbox/turns"]):
         yield path, amina.call(method, f"/v1/{path}")[0], 403
     kobo = office.scoped("kobo", "--can=send,read", "--send-channel=j")
     yield "the inbox of one that names no channel to read", kobo.json("GET", "/v1/inbox")["messages"], []
     yield "its claim", kobo.json("POST", "/v1/inbox/claim")["messages"], []
-    yield "a body for it", kobo.call("GET", f"/v1/inbox/{own}")[0], 403
+    yield "a body for it", kobo.call("GET", f"/v1/inbox/{own}")[0], 404
     yield "doctor", [(johns in it, own in it) for it in warnings()], [(True, False)]
     office.scoped("john", "--can=read", "--read-channel=j")
     yield "doctor, once it has a reader", warnings(), []

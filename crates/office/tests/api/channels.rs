@@ -88,16 +88,19 @@ fn a_token_neither_sees_nor_touches_other_channels() {
     for id in [&secret, &plain] {
         for method in ["GET", "DELETE"] {
             writer.call(method, &format!("/v1/messages/{id}"), &[], b"").error(404, "unknown_message");
-            assert!(
-                !reader.call(method, &format!("/v1/inbox/{id}"), &[], b"").error(403, "forbidden").contains("secu")
-            );
         }
+        assert!(!reader.get(&format!("/v1/inbox/{id}")).error(404, "unknown_message").contains("secu"));
     }
-    for path in ["/v1/collect", "/v1/inbox/bodies"] {
-        reader
-            .post(path, &[], serde_json::json!({"ids": [own, secret]}).to_string().as_bytes())
-            .error(403, "forbidden");
-    }
+    let answers = |id: &str| {
+        let (path, ids) = (format!("/v1/inbox/{id}"), serde_json::json!({"ids": [id]}).to_string());
+        let [collected, bodies] =
+            ["/v1/collect", "/v1/inbox/bodies"].map(|path| reader.post(path, &[], ids.as_bytes()));
+        [reader.get(&path), reader.call("DELETE", &path, &[], b""), collected, bodies]
+            .map(|it| (it.status, it.body.len()))
+    };
+    let never_sent = format!("{}9", &secret[..secret.len() - 1]);
+    assert_eq!([answers(&secret), answers(&plain)], [answers(&never_sent); 2]);
+    assert_eq!(listed(&recipient, "GET", "/v1/inbox").len(), 3);
     for path in ["/v1/inbox?channel=security", "/v1/inbox/bodies?channel=default", "/v1/backup", "/v1/audit"] {
         reader.get(path).error(403, "forbidden");
     }

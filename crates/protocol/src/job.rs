@@ -43,7 +43,7 @@ pub struct Done {
 
 pub(crate) enum Work {
     /// A message with no key has one drawn and is signed, and the first shares then begin with the rows of stock.
-    Split(Box<(Manifest, Author)>, Vec<(Content, Option<Key>)>, Option<Stock>, Purpose),
+    Split(Box<(Manifest, Author, Purpose)>, Vec<(Content, Option<Key>)>, Option<Stock>),
     /// Some shares of a message are shared as this train.
     SplitPatch(Box<(Patch, Train, PatchSecrets)>, Purpose),
     /// One stripe, while others are still to come.
@@ -143,9 +143,7 @@ impl Job {
     pub fn run_with(self, threads: Threads, entropy: &mut dyn Entropy) -> Done {
         let Self { peer, ticket, work } = self;
         let output = match work {
-            Work::Split(of, messages, stock, purpose) => {
-                Output::Split(split(&of, threads, messages, stock, purpose, entropy))
-            }
+            Work::Split(of, messages, stock) => Output::Split(split(&of, threads, messages, stock, entropy)),
             Work::SplitPatch(of, purpose) => {
                 let (patch, train, secrets) = *of;
                 let split = patch.split(&train, secrets, threads, purpose, entropy);
@@ -192,11 +190,10 @@ fn needed_bytes(train: &Train) -> usize {
 }
 
 fn split(
-    (manifest, author): &(Manifest, Author),
+    (manifest, author, purpose): &(Manifest, Author, Purpose),
     threads: Threads,
     messages: Vec<(Content, Option<Key>)>,
     stock: Option<Stock>,
-    purpose: Purpose,
     entropy: &mut dyn Entropy,
 ) -> Result<Split, Error> {
     let Manifest { incarnation, seqs, train, .. } = manifest;

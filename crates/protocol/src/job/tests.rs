@@ -37,7 +37,7 @@ fn message(seq: u64, body: &'static str, stock_from: Option<u64>, purpose: Purpo
     let author = Author { identity: Identity::from_seed([1; 32]), network: NetworkId([2; 32]), address };
     let (batch, _) = Batch::draw(0..200, 1, (5, 2), &mut resumed()).unwrap();
     let stock = stock_from.map(|start| Stock::cut([&batch], start..start + 100, vec![0]).unwrap());
-    Work::Split(Box::new((manifest(seq), author)), vec![(Content::of_bytes(body), None)], stock, purpose)
+    Work::Split(Box::new((manifest(seq), author, purpose)), vec![(Content::of_bytes(body), None)], stock)
 }
 
 fn patch(index: u16, purpose: Purpose) -> Work {

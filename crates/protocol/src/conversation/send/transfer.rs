@@ -526,8 +526,8 @@ fn split(
 ) -> Cache {
     let messages =
         messages.into_iter().map(|message| (message.content, message.keying.map(|keying| keying.key))).collect();
-    let of = Box::new((manifest.clone(), cx.author()));
-    Cache::Splitting { ticket: cx.start_job(Work::Split(of, messages, stock, purpose(cx.peer, ledger))) }
+    let of = Box::new((manifest.clone(), cx.author(), purpose(cx.peer, ledger)));
+    Cache::Splitting { ticket: cx.start_job(Work::Split(of, messages, stock)) }
 }
 
 fn split_patch(cx: &mut Context, patch: &Patch, (train, ledger): (&Train, &Ledger), secrets: PatchSecrets) -> Cache {

@@ -6,11 +6,13 @@ pub mod requests;
 
 use super::committing::sequencer::submit;
 use super::process::Process;
+use super::report::margin::linked;
 use super::report::own_pulse;
 use crate::agreed::entry::{Command, Condition, MemberId, Membership, is_majority, next_index};
 use crate::agreed::roll::Roll;
 use crate::net::wire::{Pulse, Reply};
 use crate::raft::Raft;
+use crate::status::Member;
 use crate::task::spawn;
 use openraft::{BasicNode, ChangeMembers, Precondition};
 use std::cmp::Reverse;
@@ -196,15 +198,25 @@ pub fn object_to_removal(process: &Process, member: MemberId) -> Option<Reply> {
 
 /// The one check on every change of the roll. A change that finds mail stopped already may be what mends that.
 fn why_mail_would_stop(process: &Process, change: impl FnOnce(&mut Roll)) -> Option<String> {
-    let (before, full) = (process.applied().roll.clone(), process.replica.holdings().full);
-    let mut after = before.clone();
+    let (applied, full) = (process.applied(), process.replica.holdings().full);
+    let (before, mut after) = (&applied.roll, applied.roll.clone());
     change(&mut after);
-    let stops_without = |lacking: &[MemberId]| {
-        let can_hold = |member: &MemberId| !process.is_silent(*member) && !lacking.contains(member);
-        before.has_enough_holders(can_hold) && !after.has_enough_holders(can_hold)
+    let members = process.status.borrow().members.clone();
+    let stops_with = |holders: &dyn Fn(&Roll) -> Vec<MemberId>| {
+        let has_enough = |roll: &Roll| roll.has_enough_holders(|member| holders(roll).contains(member));
+        has_enough(before) && !has_enough(&after)
     };
-    let cure =
-        [(&[][..], "start another member"), (&full, "free some disk")].into_iter().find(|it| stops_without(it.0))?.1;
+    let running = || members.iter().filter(|it| !process.is_silent(it.id));
+    let serving = || running().filter(|it| applied.session_of(it.id).is_some());
+    let has_room = |member: &&Member| !full.contains(&member.id);
+    let together = |roll: &Roll| linked(serving().filter(has_room).filter(|it| !roll.is_leaving(it.id)).collect());
+    let cure = match () {
+        () if stops_with(&|_| running().map(|it| it.id).collect()) => "start another member",
+        () if stops_with(&|_| running().filter(has_room).map(|it| it.id).collect()) => "free some disk",
+        () if stops_with(&|_| serving().filter(has_room).map(|it| it.id).collect()) => "get another member to serve",
+        () if stops_with(&together) => "mend the lines between the members",
+        () => return None,
+    };
     let (copies, apart) = (after.copies(), if after.spread().least_zones > 1 { " in two zones" } else { "" });
     Some(format!("each message would need {copies} members{apart}, and mail would stop: {cure} first"))
 }

@@ -3,7 +3,7 @@
 //! The status includes the group's `margin`, and whether the replica is the `last_resort`.
 
 mod last_resort;
-mod margin;
+pub mod margin;
 
 use super::process::Process;
 use super::process::matches::Dispute;
@@ -14,14 +14,14 @@ use margin::Margin;
 use std::time::Duration;
 
 pub fn own_pulse(process: &Process) -> Pulse {
-    let applied = process.applied();
+    // In this order, since the log lets go of those entries once they are applied.
+    let (kept, applied) = (process.log.kept_from_upgrade(), process.applied());
     let in_view = applied.session_of(process.me).is_some_and(|(_, serving)| serving == process.id);
     let has_given_up = in_view && process.outbox.session().is_none();
     let is_whole = process.replica.is_whole() && !process.is_damaged();
     let is_able = is_whole && !process.is_stopping() && process.standing.lock().has_caught_up;
     let (is_intact, flaw) = (process.matching.is_intact(), process.replica.flaw());
     let logged = process.upgrade.is_none().then(|| next_index(process.log.last().max(applied.applied)));
-    let reach = next_index(process.log.kept_from_upgrade().max(applied.applied));
     let health = process.health.lock();
     Pulse {
         process: process.id,
@@ -40,7 +40,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
         logged,
         unheard: FewMembers::of(health.contacts.keys().copied().filter(|&member| health.is_silent(member))),
         lacks_relays: health.lacks_relays,
-        reach,
+        reach: kept.max(applied.applied),
     }
 }
 

@@ -249,9 +249,9 @@ pub struct Pulse {
     pub unheard: FewMembers,
     #[cbor(n(15), default)]
     pub lacks_relays: bool,
-    /// As `applied`, once it has also applied what it keeps of an earlier version's log.
-    #[cbor(n(16), default)]
-    pub reach: u64,
+    /// The last entry that it has applied, or keeps of an earlier version's log.
+    #[n(16)]
+    pub reach: Option<LogId>,
 }
 
 /// As many as a group can have.

@@ -10,9 +10,9 @@ pub fn is_own(process: &Process, membership: &Membership, own: Pulse) -> bool {
     if own.flaw != Some(Flaw::Salvaged) {
         return false;
     }
-    // No other member can be given what it keeps of an earlier version's log.
-    let log_begins_at = next_index(process.log.purged().max(process.log.kept_from_upgrade()));
-    let applied = process.applied();
+    let (applied, log_begins_at) = (process.applied(), next_index(process.log.purged()));
+    // No other member can be given these entries. They rank by id, since a deposed leader's log may be the longest.
+    let kept = process.log.kept_from_upgrade();
     let has_none_better = |&member: &MemberId| {
         let pulse = process.health.lock().pulse(member);
         let Some(Pulse { flaw, logged, reach, .. }) = pulse else {
@@ -22,7 +22,7 @@ pub fn is_own(process: &Process, membership: &Membership, own: Pulse) -> bool {
         logged.is_some_and(|logged| match flaw {
             Some(Flaw::Damaged) => true,
             Some(Flaw::Salvaged) => (reach, Reverse(member)) < (own.reach, Reverse(process.me)),
-            None => logged < log_begins_at,
+            None => logged < log_begins_at || reach < kept,
         })
     };
     let mut others = membership.addresses.keys().filter(|&&member| member != process.me);

@@ -28,6 +28,8 @@ const ASKED_LAST_FOR: Duration = Duration::from_secs(30);
 const READ_PATIENCE: Duration = Duration::from_secs(8);
 /// or for this long if the holder does not serve.
 const SHORT_READ_PATIENCE: Duration = Duration::from_secs(2);
+/// A holder then answers with the ranges that it has read, so that a slow disk is not taken for a hung one.
+const READ_FOR: Duration = Duration::from_millis(500);
 
 /// It is sent by position, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +55,14 @@ fn head(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("it is plain data").into()
 }
 
+fn joined(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
+}
+
+fn len(range: &Range<u64>) -> usize {
+    (range.end - range.start) as usize
+}
+
 /// The asking end.
 #[derive(Clone)]
 pub struct Transfers {
@@ -63,12 +73,12 @@ pub struct Transfers {
 
 impl Transfers {
     /// Begins at once.
-    pub fn put(&self, put: Put, mut blobs: Vec<Bytes>) -> BoxFuture<'static, Stored> {
+    pub fn put(&self, put: Put, blobs: Vec<Bytes>) -> BoxFuture<'static, Stored> {
         let holder = put.holder.member;
         if holder == self.shared.member {
             return self.shared.copies.holding.put(put, blobs).boxed();
         }
-        let content = if blobs.len() == 1 { blobs.remove(0) } else { blobs.concat().into() };
+        let content = joined(blobs);
         let answer = self.group.transfer(holder, PUTS, Transfer { head: head(&Request::Put(put)), content });
         let stored = |answer: Transfer| postcard::from_bytes(&answer.head).ok();
         answer.map(move |answer| answer.ok().and_then(stored).unwrap_or(Err(Refusal::Unable))).boxed()
@@ -76,6 +86,32 @@ impl Transfers {
 
     pub fn since_put_moved(&self, holder: MemberId) -> Option<Duration> {
         self.group.since_transfer_moved(holder, PUTS)
+    }
+
+    /// Asks for the rest of `ranges` after each answer that has only the first few.
+    async fn read_on(
+        &self,
+        holder: MemberId,
+        mut ranges: Vec<Range<u64>>,
+        mut read: BoxFuture<'static, Option<Bytes>>,
+    ) -> Option<Bytes> {
+        let mut parts = Vec::new();
+        loop {
+            let part = self.while_moving(holder, read).await?;
+            if part.is_empty() {
+                return Some(joined(parts));
+            }
+            let mut end = 0;
+            ranges.retain(|range| {
+                end += len(range);
+                end > part.len()
+            });
+            parts.push(part);
+            if ranges.is_empty() {
+                return Some(joined(parts));
+            }
+            read = self.ask(holder, &Request::Read(ranges.clone()));
+        }
     }
 
     async fn while_moving(&self, holder: MemberId, mut read: BoxFuture<'static, Option<Bytes>>) -> Option<Bytes> {
@@ -156,10 +192,10 @@ impl Peers for Transfers {
     }
 
     fn read(&self, member: MemberId, ranges: Vec<Range<u64>>) -> BoxFuture<'static, Option<Bytes>> {
-        let (transfers, read) = (self.clone(), self.ask(member, &Request::Read(ranges)));
+        let (transfers, read) = (self.clone(), self.ask(member, &Request::Read(ranges.clone())));
         // The caller may have no timers.
         let watched = self.runtime.spawn(async move {
-            let bytes = transfers.while_moving(member, read).await;
+            let bytes = transfers.read_on(member, ranges, read).await;
             transfers.shared.copies.failed_reads.lock().extend(bytes.is_none().then(|| (member, Instant::now())));
             bytes
         });
@@ -245,7 +281,7 @@ fn from_store(
 
 /// What cannot be read stays zeros, which the asker finds to be damage.
 fn read(file: &std::fs::File, ranges: &[Range<u64>]) -> Bytes {
-    let len = |range: &Range<u64>| (range.end - range.start) as usize;
+    let began = Instant::now();
     let (mut bytes, mut at) = (vec![0; ranges.iter().map(len).sum()], 0);
     for range in ranges {
         let part = &mut bytes[at..at + len(range)];
@@ -253,6 +289,10 @@ fn read(file: &std::fs::File, ranges: &[Range<u64>]) -> Bytes {
             store::read_blocks(file, part, range.start);
         }
         at += len(range);
+        if at > 0 && began.elapsed() >= READ_FOR {
+            break;
+        }
     }
+    bytes.truncate(at);
     bytes.into()
 }

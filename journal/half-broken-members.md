@@ -12,7 +12,7 @@ One-way faults go the same way: a pulse lists whom its member does not hear, and
 
 ## The margin
 
-The exact figure would try every set of failures against the graph of lines, and would still depend on who wins the election. We count only a set in which all hear each other, found by dropping the worst member in turn. It can be too low, but not too high.
+The exact figure would try every set of failures against the graph of lines, and would still depend on who wins the election. We count only a set in which all hear each other, found by dropping the worst member in turn. We took that for never too high, but [the dropped member could still lead](bugs/new-leader-shuts-out-a-counted-member.md). So there is one such set for each member that could be elected, and the worst counts.
 
 An earlier note asked why a member too full for third copies left no failure to spare. A tester found that it read `disk_full`, so the figure was true.
 

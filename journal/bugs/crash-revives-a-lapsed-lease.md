@@ -1,0 +1,13 @@
+# A crash revives a lease that had lapsed
+
+**Open.** Found by an independent tester (a model).
+
+**How it shows.** A lease of 15 s lapses at an idle office, and `extend` gives 409. After a kill and a start, the lease holds its mail for 15 s again. With 100 s between the claim and the kill, it does not.
+
+**Promise.** A lease holds mail only until it lapses, and `extend` gives 409 from then on.
+
+**Cause.** [Leases now outlast a start](two-commands-hold-one-message.md). An idle office stores its running time only now and then, so a crash takes that back.
+
+**Fix to try.** Store the running time before `extend` gives 409, or say that a crash can lengthen a lease.
+
+**Test.** `receiving/crash_revives_a_lapsed_lease.py`

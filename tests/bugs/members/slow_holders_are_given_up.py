@@ -1,6 +1,6 @@
 """docs/members.md: "Any member answers any request", and the office "goes on" if a disk is slow.
 
-Five members share a busy volume, on which each read of `bodies` takes 40 ms. Each must still give the whole inbox.
+Five members share a busy volume, on which each read of `bodies` takes 100 ms. Each must still give the whole inbox.
 
 --control: reads take 10 ms.
 """
@@ -12,7 +12,7 @@ from rig.disks import compiled
 from rig.verdict import CONTROL, run, until
 from rig.zones import await_spread, marked_group
 
-COUNT = 300
+COUNT = 500
 SLOW = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -31,7 +31,7 @@ ssize_t pread64(int fd, void *to, size_t n, off64_t at) {
 
 
 def fit_slow_disks(net):
-    env = {"LD_PRELOAD": compiled(SLOW), "SLOW_WHILE": str(net.home / "slow"), "READ_MS": "10" if CONTROL else "40"}
+    env = {"LD_PRELOAD": compiled(SLOW), "SLOW_WHILE": str(net.home / "slow"), "READ_MS": "10" if CONTROL else "100"}
     for member in net.members:
         member.env |= env
 

@@ -1,0 +1,13 @@
+# Cancels strand later held mail on a thin link
+
+**Open.** Found by an independent tester (a model) in 0.7.0.
+
+**Promise.** Once a message reads `held`, "its sender may then be switched off", and "Mail arrives in the recipient's next shift" (docs/mailboxes.md).
+
+**How it shows.** 120 held notes are cancelled one by one. Their recipient has a link of 400 kbit/s, and fetches until the mailbox is empty. The five notes behind them do not come until their sender is on again.
+
+**Cause.** Mail waits for tombstones only for `notes_first`, which is 30 s. A note that then overtakes one names an erased parcel as its predecessor. The recipient refuses it and all behind it, and the mailbox drops them.
+
+**Fix to try.** Have the mailbox keep a sender's mail back while a tombstone of that sender which erased something is undelivered. That delays nobody else, so it needs no bound.
+
+**Test.** `mailboxes/slow_tombstones_strand_held_mail.py`

@@ -242,6 +242,11 @@ impl Client {
         Ok(self.parse::<Messages<InboxEntry>>(self.answer(request.send_empty())?)?.messages.pop())
     }
 
+    /// False also if the office does not say.
+    pub fn has_left_inbox(&self, id: &str) -> bool {
+        self.content(id, Some(0..1)).is_err_and(|error| code_of(&error) == Some(Code::UnknownMessage))
+    }
+
     pub fn extend(&self, claim: &str, lease: Duration) -> Result<()> {
         self.post(&format!("inbox/extend?claim={claim}&lease_s={}", lease.as_secs()), &[])
     }

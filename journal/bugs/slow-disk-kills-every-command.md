@@ -1,6 +1,6 @@
 # `recv --exec` kills a sound command on a slow disk
 
-**Open.** Found by an independent tester (a model).
+**Fixed.** Found by an independent tester (a model).
 
 **How it shows.** Each sync takes 5 s. The only `recv --exec` of an office of one machine kills a command of 10 s on each of three tries, so its channel stands still. With syncs of 2 s and mail coming in, it was seen once.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The lease of 10 s runs from before the claim's commit. The first `extend` leaves 2 s after the answer, and waits behind other commits. It gets 409 though no other claim has the mail, and the command is killed.
 
-**Fix to try.** Let `extend` renew a lapsed lease that no other claim has replaced. Or lengthen the lease with `attempts`.
+**Fix.** Each lost lease doubles the next ones of that `recv`, up to 80 s. Letting `extend` renew a lapsed lease was weighed, but two workers would still take the message from each other.
+
+**Cost.** The first try or two are still killed. If such a `recv` dies, its message waits for up to 80 s.
 
 **Test.** `receiving/slow_disk_kills_every_command.py`

@@ -97,6 +97,7 @@ enum Mode {
 
 struct Reader {
     client: Client,
+    worker: worker::Worker,
     mode: Mode,
     json: bool,
     again: bool,
@@ -188,6 +189,7 @@ impl Reader {
         let (channel, scan) = (args.channel.clone(), Scan::for_listing(args.channel.clone()));
         Ok(Self {
             client,
+            worker: worker::Worker::default(),
             mode,
             json: args.json,
             again: args.again,
@@ -293,7 +295,7 @@ impl Reader {
                 );
                 exec::run(command, item, lease, &self.client)
             };
-            if let Some((item, rejected)) = worker::handle_next(&self.client, self.channel.as_deref(), wait, run)? {
+            if let Some((item, rejected)) = self.worker.handle_next(&self.client, self.channel.as_deref(), wait, run)? {
                 self.warn_if_revoked(&item);
                 let items = vec![item];
                 return self.collect(&items, rejected.as_deref()).map(|()| items);

@@ -11,7 +11,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 /// How long the mail of a worker that was killed waits for the next.
-const LEASE: Duration = Duration::from_secs(10);
+const FIRST_LEASE: Duration = Duration::from_secs(10);
+const LONGEST_LEASE: Duration = Duration::from_secs(80);
 const EXTEND_EVERY: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// For work to be stopped before its lease runs out.
@@ -30,38 +31,67 @@ impl Lease {
     }
 }
 
-/// Gives the message that `handle` has dealt with, for the caller to collect. `None` if it failed, or none came.
-pub fn handle_next<T>(
-    client: &Client,
-    channel: Option<&str>,
-    wait: Duration,
-    handle: impl FnOnce(&Item, &Lease) -> Result<T>,
-) -> Result<Option<(Item, T)>> {
-    let Some(entry) = client.claim_one(channel, wait, LEASE)? else { return Ok(None) };
-    let (claim, item) = (entry.claim.clone().unwrap_or_default(), Item { entry, after: None });
-    match extending(client, &claim, |lease| item.require_whole().and_then(|()| handle(&item, lease))) {
-        Ok(outcome) => Ok(Some((item, outcome))),
-        Err(error) => {
-            let (entry, pause) = (&item.entry, pause_after(item.entry.attempts.unwrap_or(1)));
-            remark!("{} from {} is tried again in {} s: {error:#}", entry.id, plain(&entry.from), pause.as_secs());
-            client.release(&claim, &entry.id, pause).map(|()| None)
+pub struct Worker {
+    /// It doubles with each one that is lost, or an office with a slow disk would have all work stopped for ever.
+    lease: Duration,
+}
+
+impl Default for Worker {
+    fn default() -> Self {
+        Self { lease: FIRST_LEASE }
+    }
+}
+
+impl Worker {
+    /// Gives the message that `handle` has dealt with, for the caller to collect. `None` if it failed, or none came.
+    pub fn handle_next<T>(
+        &mut self,
+        client: &Client,
+        channel: Option<&str>,
+        wait: Duration,
+        handle: impl FnOnce(&Item, &Lease) -> Result<T>,
+    ) -> Result<Option<(Item, T)>> {
+        let Some(entry) = client.claim_one(channel, wait, self.lease)? else { return Ok(None) };
+        let (claim, item) = (entry.claim.clone().unwrap_or_default(), Item { entry, after: None });
+        let outcome = extending(client, &claim, &item.entry.id, self.lease, |lease| {
+            let outcome = item.require_whole().and_then(|()| handle(&item, lease));
+            if lease.is_lost() {
+                self.lease = LONGEST_LEASE.min(2 * self.lease);
+            }
+            outcome
+        });
+        match outcome {
+            Ok(outcome) => Ok(Some((item, outcome))),
+            Err(error) => {
+                let (entry, pause) = (&item.entry, pause_after(item.entry.attempts.unwrap_or(1)));
+                remark!("{} from {} is tried again in {} s: {error:#}", entry.id, plain(&entry.from), pause.as_secs());
+                client.release(&claim, &entry.id, pause).map(|()| None)
+            }
         }
     }
 }
 
-fn extending<T>(client: &Client, claim: &str, work: impl FnOnce(&Lease) -> T) -> T {
+fn extending<T>(client: &Client, claim: &str, id: &str, length: Duration, work: impl FnOnce(&Lease) -> T) -> T {
     // An office of one machine that does not answer gives nobody else the mail. A silent member's fellows do.
     let is_member = Folder::at(&client.dir).seat_path().exists();
-    let end_if_granted_now = || is_member.then(|| Instant::now() + LEASE - STOPPING);
-    let lease = &Lease(end_if_granted_now().into());
+    let end_if_granted_now = move || Instant::now() + length - STOPPING;
+    let mut held_until = end_if_granted_now();
+    let lease = &Lease(is_member.then_some(held_until).into());
     std::thread::scope(|scope| {
         let (_working, ended) = mpsc::channel::<()>();
         scope.spawn(move || {
             while ended.recv_timeout(EXTEND_EVERY) == Err(RecvTimeoutError::Timeout) {
                 let end = end_if_granted_now();
-                match client.extend(claim, LEASE) {
-                    Ok(()) => lease.end_at(end),
-                    Err(error) if client::code_of(&error) == Some(Code::TooLate) => lease.end_at(Some(Instant::now())),
+                match client.extend(claim, length) {
+                    Ok(()) => {
+                        held_until = end;
+                        lease.end_at(is_member.then_some(end));
+                    }
+                    Err(error) if client::code_of(&error) == Some(Code::TooLate) => {
+                        // An earlier worker's collect can come late. No further try would finish what is stopped then.
+                        let was_collected_while_held = Instant::now() < held_until && client.has_left_inbox(id);
+                        return lease.end_at((!was_collected_while_held).then(Instant::now));
+                    }
                     Err(_) => {}
                 }
             }

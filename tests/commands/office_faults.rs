@@ -105,12 +105,10 @@ fn a_replaced_disk_accepts_mail_only_once_the_relays_know_of_it() {
 }
 
 #[test]
-fn mail_that_waits_out_clean_stops_is_not_marked_and_what_was_listed_is() {
+fn mail_that_waits_out_clean_stops_is_not_marked_and_what_was_in_the_inbox_is() {
     let network = Network::small();
     let (sender, recipient) = network.pair();
     sender.send(recipient, b"in the evening", &["--wait"]);
-    assert_eq!(recipient.inbox().len(), 1);
-    sender.send(recipient, b"after hours", &["--wait"]);
     recipient.stop();
     let mut last = String::new();
     (0..5).for_each(|_| last = sender.send(recipient, b"at night", &[]));
@@ -118,7 +116,7 @@ fn mail_that_waits_out_clean_stops_is_not_marked_and_what_was_listed_is() {
     let _running = (sender.start(), recipient.start());
     sender.assert_delivered(&last);
     let marks: Vec<_> = recipient.inbox().iter().map(|entry| entry["redelivered"] == true).collect();
-    assert_eq!(marks, [true, false, false, false, false, false, false]);
+    assert_eq!(marks, [true, false, false, false, false, false]);
 }
 
 #[test]

@@ -1,8 +1,7 @@
 //! Listing, reading and collecting what has been delivered here.
 //!
 //! `bodies` reads many messages at once. Several readers share the inbox by `claim`, by `turn` (both rest on `leases`) or
-//! in `parts`. `old_pieces` joins the files of earlier versions. `shown` knows what a restart need not mark, and
-//! `rereading` what is no longer damaged.
+//! in `parts`. `old_pieces` joins the files of earlier versions. `rereading` finds what is no longer damaged.
 
 pub mod bodies;
 pub mod claim;
@@ -10,7 +9,6 @@ pub mod leases;
 pub mod old_pieces;
 pub mod parts;
 pub mod rereading;
-pub mod shown;
 pub mod turn;
 
 use crate::access::Access;
@@ -90,9 +88,6 @@ impl Selection {
 ///
 /// A read that finds damage has the office fetch the message again, so this waits a while for that.
 pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
-    api.office.shown.wait_until_known().await;
-    // Once for all of them.
-    api.office.shown.add(rows.iter().map(|row| row.message.order).max().unwrap_or(0));
     let (end, mut arrivals) = (Instant::now() + HEALING, api.office.signals.inbox.subscribe());
     let (mut entries, claims) = (Vec::with_capacity(rows.len()), &mut EarlierClaims::default());
     for (row, mut envelope) in rows.iter().zip(api.office.envelopes(rows).await) {
@@ -130,7 +125,6 @@ pub fn entry(
     claims: &mut EarlierClaims,
 ) -> InboxEntry {
     let (office, message, damaged) = (&api.office, &row.message, is_damaged(&api.office, row));
-    office.shown.add(message.order);
     if damaged {
         office.rereading.add(message.id);
     }
@@ -151,7 +145,7 @@ pub fn entry(
         sender_revoked: is_sender_revoked(office, row),
         damaged,
         cursor: listing::cursor(office.incarnation, message.order),
-        redelivered: office.shown.before_this_start(message) || claims.have_had(api, row),
+        redelivered: message.is_redelivered(office.incarnation) || claims.have_had(api, row),
         attempts: None,
         claim: None,
     }
@@ -339,10 +333,7 @@ fn asked_range(headers: &HeaderMap, tag: &str, len: u32) -> Result<Option<Range<
 }
 
 pub async fn bytes(api: App, access: Access, Id(id): Id, headers: HeaderMap) -> Result<Response> {
-    let row = opened(&api, &access, id)?.ok_or_else(|| absent(id))?;
-    let (len, tag) = (row.bytes(), format!("\"{id}\""));
-    // A file's first pieces come before the row that stands for it.
-    api.office.shown.add(row.message.order);
+    let (len, tag) = (opened(&api, &access, id)?.ok_or_else(|| absent(id))?.bytes(), format!("\"{id}\""));
     let asked = match asked_range(&headers, &tag, len) {
         Err(error) => return Ok(([(header::CONTENT_RANGE, format!("bytes */{len}"))], error).into_response()),
         Ok(asked) => asked,

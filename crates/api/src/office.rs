@@ -3,7 +3,6 @@
 use crate::access::guard::{self, caller, permit};
 use crate::error::{Error, Result};
 use crate::inbox::rereading::Rereading;
-use crate::inbox::shown::Shown;
 use crate::members::tenure::Tenure;
 use crate::outbox::room::{self, OutboxRoom};
 use crate::outbox::send::DEFAULT_DEADLINE;
@@ -36,7 +35,6 @@ pub fn payer() -> Result<Payer> {
 pub struct Office {
     handle: Handle,
     pub outbox_room: OutboxRoom,
-    pub shown: Shown,
     pub rereading: Rereading,
 }
 
@@ -53,7 +51,6 @@ impl Office {
     pub fn new(handle: Handle, limits: Amount, spares_give_way: bool) -> Self {
         let of_members = handle.peers.as_ref().map(|peers| peers.spares_give_way.clone());
         Self {
-            shown: Shown::inherit(&handle),
             rereading: Rereading::default(),
             handle,
             outbox_room: OutboxRoom::new(limits, of_members.unwrap_or(std::sync::Arc::new(spares_give_way.into()))),
@@ -173,7 +170,6 @@ impl Office {
 
     /// A message that was marked damaged and now reads whole loses its mark, or collecting it would report it lost.
     pub async fn bodies(&self, rows: &[InboxRow]) -> Vec<store::Result<Option<Content>>> {
-        self.shown.add(rows.iter().map(|row| row.message.order).max().unwrap_or(0));
         let contents = self.handle.bodies(rows).await;
         for (row, content) in rows.iter().zip(&contents) {
             if row.message.damaged && matches!(content, Ok(Some(_))) {

@@ -86,13 +86,11 @@ impl Server {
         runtime.spawn(crate::inbox::old_pieces::join(api.clone()));
         runtime.spawn(crate::inbox::claim::stop_listening_when_idle(api.clone()));
         runtime.spawn(crate::inbox::rereading::run(api.clone()));
-        let own = api.clone();
-        runtime.spawn(async move { own.office.shown.check_inherited(&own.office).await });
         runtime.spawn(crate::outbox::staging::sweep(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
         runtime.spawn(crate::admin::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());
-        runtime.spawn(crate::members::peers::answer_questions(api.clone(), router.clone()));
+        runtime.spawn(crate::members::peers::answer_questions(api, router.clone()));
         // The links and the store need files too.
         let (most_files, _) = rlimit::Resource::NOFILE.get()?;
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);
@@ -101,7 +99,6 @@ impl Server {
             runtime.spawn(accept_local(local, router.clone(), connections.clone()));
             runtime.spawn(accept(listener, tls, router, connections));
             let _ = runtime.block_on(stopped);
-            api.office.shown.on_stop(&api.office);
         })?;
         Ok(Self { address, folder: folder.clone(), stop, thread })
     }

@@ -7,5 +7,4 @@ mod sockets;
 
 pub use folder::Folder;
 pub use machine::ThisMachine;
-pub use memory::SharedMemory;
 pub use sockets::{Server, Sockets};

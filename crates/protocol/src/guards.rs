@@ -116,10 +116,6 @@ impl Guards {
         self.twins.saw_missed_start.len()
     }
 
-    pub fn witnesses_of_last_start(&self) -> usize {
-        self.twins.saw_no_later_start.len()
-    }
-
     pub fn lacks_witnesses(&self, links: &Links) -> bool {
         self.twins.lacks_witnesses(links)
     }
@@ -198,7 +194,6 @@ impl Guards {
                 } else if last_start.is_some_and(|last| twins.past.is_borne_out_by(last)) {
                     twins.saw_own_start.insert(slot);
                 }
-                twins.saw_no_later_start.extend(last_start.filter(|last| twins.past.ends_with(*last)).map(|_| slot));
                 twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into()));
             }
             Frame::Twin { nonce, proof } => {

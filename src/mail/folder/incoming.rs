@@ -4,12 +4,12 @@
 //! draft proves that its file has been handed over. Its id then moves to the lists in [`handed`].
 
 use super::{OWN, SHARED, folder_of, handed, make_folder, move_unless_taken};
-use crate::client::{self, Client, LONGEST_WAIT};
+use crate::client::{Client, LONGEST_WAIT};
 use crate::mail::recv::{Item, file_name};
-use crate::mail::worker;
+use crate::mail::worker::Worker;
 use crate::output::plain;
 use anyhow::{Context, Result};
-use splitmesh_api::{Code, InboxEntry};
+use splitmesh_api::InboxEntry;
 use splitmesh_durable::sync_name;
 use std::fs::{self, File};
 use std::io::Write;
@@ -21,7 +21,7 @@ pub const ARRIVING: &str = ".arriving";
 pub fn save_all(client: &Client, root: &Path, channel: &str) -> Result<()> {
     forget_collected(client, root)?;
     while let Some((Item { entry, .. }, ())) =
-        worker::handle_next(client, Some(channel), LONGEST_WAIT, |item, _| save(client, root, item))?
+        Worker::default().handle_next(client, Some(channel), LONGEST_WAIT, |item, _| save(client, root, item))?
     {
         client.collect([&entry.id], None)?;
         Arrival::of(root, &entry.id).forget()?;
@@ -97,7 +97,7 @@ fn forget_collected(client: &Client, root: &Path) -> Result<()> {
     for entry in fs::read_dir(root.join(ARRIVING))? {
         let path = entry?.path();
         let id = path.file_stem().unwrap_or_default().to_string_lossy();
-        if client.content(&id, Some(0..1)).is_err_and(|error| client::code_of(&error) == Some(Code::UnknownMessage)) {
+        if client.has_left_inbox(&id) {
             Arrival::of(root, &id).forget()?;
         }
     }

@@ -1,4 +1,3 @@
-# Expected to fail: no worker gets any mail after the restore
 """A backup is taken while a worker has a message for an hour. The worker collects it. The backup is restored, and new
 urgent mail comes.
 

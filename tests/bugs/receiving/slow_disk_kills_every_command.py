@@ -1,4 +1,3 @@
-# Expected to fail: a sound command was killed 3 times
 """Each sync of an office's disk takes 5 s. Its only `recv --exec` has a command that takes 10 s and exits 0.
 
 --control: the disk stays fast.

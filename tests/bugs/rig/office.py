@@ -108,11 +108,6 @@ class Office(Node):
         seat = tomllib.loads((self.dir / "member.toml").read_text())
         Path(f"/dev/shm/splitmesh-{seat['group']}-{seat['member']}").unlink(missing_ok=True)
 
-    def note_of_shown(self):
-        """What a reboot would take from this running office of one machine."""
-        (note,) = (it for fd in Path(f"/proc/{self.pid}/fd").iterdir() if "-shown-" in (it := fd.resolve()).name)
-        return note
-
     def metric(self, name):
         lines = self.call("GET", "/metrics")[1].decode().splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith(f"splitmesh_{name}"))

@@ -1,4 +1,3 @@
-# Expected to fail: collected mail has come again unmarked
 """An office stops with unread mail, and its disk gets a snapshot. It then runs with no link and another /dev/shm, as in
 a container, and the mail is collected. The disk is rolled back, and it starts in its first place again.
 

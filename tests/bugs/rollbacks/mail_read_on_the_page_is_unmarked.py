@@ -1,4 +1,3 @@
-# Expected to fail: mail that the page has shown is not marked
 """`redelivered` is set "on what was listed or read before the office's last start" (docs/api.md). The staff page shows
 a message, and the office restarts. It shows another, which is collected, and the disk is rolled back.
 

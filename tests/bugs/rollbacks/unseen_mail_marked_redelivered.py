@@ -1,3 +1,4 @@
+# Expected to fail: that nobody had listed is marked `redelivered`
 """A message arrives, and its recipient is killed before any client has listed the inbox.
 
 --control: it is not killed.

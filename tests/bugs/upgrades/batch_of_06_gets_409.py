@@ -1,4 +1,3 @@
-# Expected to fail: the repeat of an accepted batch gets 409
 """Version 0.6 accepts a cover note and a batch under one key. After the upgrade, a repeat must give the same ids.
 
 --control: the note has another key.

@@ -61,7 +61,6 @@ pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResp
 
 /// The answer ends before a message that cannot be read, so that no cursor passes it.
 async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
-    batches.api.office.shown.wait_until_known().await;
     let mut next = batches.first().await?;
     let body = download::respond(|mut download| async move {
         while let Batch::Read(loaded, rest) = next {

@@ -239,7 +239,7 @@ impl<'a> Request<'a> {
         for Holding { row: InboxRow { message: message @ Incoming { id, .. }, .. }, attempt, has_lapsed } in holdings {
             let Some(entry) = entries.remove(&id.to_string()) else { continue };
             let claim = Some(format!("{:016x}", self.claim.id));
-            let redelivered = self.api.office.shown.before_this_start(&message) || attempt > 1;
+            let redelivered = message.is_redelivered(self.api.office.incarnation) || attempt > 1;
             answer.push(InboxEntry { attempts: Some(attempt), claim, redelivered, ..entry });
             if has_lapsed {
                 let from = OfficeName::of(&self.api.office.roster(), id.from);

@@ -548,7 +548,10 @@ fn key_of_single(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
 }
 
 fn key_of_batch(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
-    check_no_bulletin_has(api, access, key).and_then(|()| request_key(api, access, key))
+    check_no_bulletin_has(api, access, key)?;
+    // Before version 0.7, a single send could have the key itself meanwhile.
+    let earlier = message_key(api, access, &batch_key::numbered(key, 0))?;
+    if known_use(api, &earlier)?.is_some() { Ok(earlier) } else { message_key(api, access, key) }
 }
 
 fn boundary(headers: &HeaderMap) -> Result<String> {

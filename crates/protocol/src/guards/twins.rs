@@ -46,8 +46,6 @@ pub(super) struct Twins {
     pub saw_missed_start: BTreeSet<Slot>,
     /// The relays whose word shows that the store lacks nothing.
     pub saw_own_start: BTreeSet<Slot>,
-    /// Those whose word shows only that it lacks no start.
-    pub saw_no_later_start: BTreeSet<Slot>,
     pub news: News,
     pub hearing: Option<Hearing>,
     role: Role,
@@ -75,7 +73,6 @@ impl Twins {
             is_start_stored: false,
             saw_missed_start: BTreeSet::new(),
             saw_own_start: BTreeSet::new(),
-            saw_no_later_start: BTreeSet::new(),
             news: News::default(),
             hearing: None,
             role: Role::Asking(Inquiry::default()),

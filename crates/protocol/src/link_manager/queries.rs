@@ -67,11 +67,6 @@ impl LinkManager {
         self.serves() && self.guards.witnesses_of_missed_start() > self.jammers()
     }
 
-    /// As many say that the store's last start was the office's last, and not as many deny it.
-    pub fn has_missed_no_start(&self) -> bool {
-        self.serves() && !self.has_missed_a_start() && self.guards.witnesses_of_last_start() > self.jammers()
-    }
-
     /// It has begun to serve, and too few relays remembered the office to show that its store lacks no start.
     pub fn is_unwitnessed(&self) -> bool {
         self.serves() && self.lacks_witnesses()

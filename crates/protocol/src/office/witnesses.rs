@@ -30,11 +30,6 @@ impl Office {
         self.links.lacks_witnesses()
     }
 
-    /// The relays have shown that it has not run on another copy of its store since this one's last start.
-    pub fn has_missed_no_start(&self) -> bool {
-        self.links.has_missed_no_start()
-    }
-
     pub(super) fn tell_relays(&mut self, raise: impl FnMut(&mut StartRank)) {
         self.witnesses.is_quiet = false;
         self.links.on_progress(raise);

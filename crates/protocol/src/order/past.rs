@@ -71,12 +71,6 @@ impl Past {
             || end.is_some_and(|end| end.stopped_cleanly || end.was_quiet && has_all_news(end))
     }
 
-    /// Whether that is the store's last start, or the living one.
-    pub fn ends_with(&self, served: StartRank) -> bool {
-        served.incarnation == self.living
-            || self.ends.first().is_some_and(|it| Some(it.incarnation) == served.incarnation)
-    }
-
     /// Whether the store lacks that start, or some of what it did. A later epoch has already made up for that.
     pub fn lacks(&self, served: StartRank) -> bool {
         let Some(end) = self.ends.iter().find(|end| end.number == served.number) else { return false };

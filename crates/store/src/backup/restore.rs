@@ -84,6 +84,7 @@ fn build(
     totals.header.epoch_state = EpochState::Old;
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
     history::reindex(&db)?;
+    db.release_leases()?;
     let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
     new.finish(db.into_connection())?;
     needs_rebuilding.then(|| rekey(dir, owner, key, recovery_key.unwrap_or(key))).transpose().map(|_| tokens)

@@ -1,14 +1,35 @@
-//! Reads what says who may have had mail: leases, the keys of claims, and earlier starts.
+//! Reads leases, and the keys of claims.
 
 use super::rows::{Record, RecordKey};
 use crate::database::Database;
+use crate::error::unless_damaged;
 use crate::{Reader, Result};
-use splitmesh_protocol::store::{DecidedClaims, Decision, Lease, LeaseKey, Start};
+use splitmesh_protocol::store::{DecidedClaims, Decision, Lease, LeaseKey};
 
 impl Database {
     pub(crate) fn lease(&self, key: &LeaseKey) -> Result<Option<Lease>> {
         let Some(Record::Lease(_, lease)) = self.record(RecordKey::Lease(key.clone()))? else { return Ok(None) };
         Ok(Some(lease))
+    }
+
+    fn leases(&self) -> Result<Vec<(LeaseKey, Lease)>> {
+        let mut leases = Vec::new();
+        self.visit(|record| {
+            if let Record::Lease(key, lease) = record {
+                leases.push((key, lease));
+            }
+        })?;
+        Ok(leases)
+    }
+
+    /// Those in a backup, whose workers have long gone on. Damage is left for the office or a repair to find.
+    pub(crate) fn release_leases(&self) -> Result<()> {
+        for (key, lease) in unless_damaged(self.leases())?.unwrap_or_default() {
+            let column = self.cipher.record_column(&RecordKey::Lease(key.clone()));
+            let released = Record::Lease(key, Lease { until: None, holder: None, ..lease });
+            self.change("UPDATE records SET row = ? WHERE key = ?", (self.cipher.seal(&released), column))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn decided_claims(&self, row: u16) -> Result<DecidedClaims> {
@@ -20,12 +41,6 @@ impl Database {
 }
 
 impl Reader {
-    /// Any but the latest, which the header has.
-    pub fn earlier_start(&self, number: u64) -> Result<Option<Start>> {
-        let Some(Record::Start(start)) = self.db.record(RecordKey::Start(number))? else { return Ok(None) };
-        Ok(Some(start))
-    }
-
     /// It may no longer stand, unless that claim has just been applied.
     pub fn decision(&self, claim: u64) -> Result<Option<Decision>> {
         Ok(self.db.decided_claims(DecidedClaims::row_of(claim))?.of(claim).cloned())
@@ -37,12 +52,6 @@ impl Reader {
 
     /// Reads every record to find them.
     pub fn leases(&self) -> Result<Vec<(LeaseKey, Lease)>> {
-        let mut leases = Vec::new();
-        self.db.visit(|record| {
-            if let Record::Lease(key, lease) = record {
-                leases.push((key, lease));
-            }
-        })?;
-        Ok(leases)
+        self.db.leases()
     }
 }

@@ -30,7 +30,7 @@ A process that has just started does not know that it crashed, so the log keeps 
 
 `crates/group/src/sim/lines.rs` gives each member, and each line, of six layouts each of six faults. All that serve must get proposals through. It then kills what any member says can be spared, the leader first, and asks the same again. It has the log and no bodies, so hung disks and puts are left to the scripts.
 
-Its first whole run failed in 22 of 666 cases, though every script passed. In each, a line between two followers dropped large packets and had carried none, so nobody knew, and the leader counted as spare. Each line is now tried with 9 KiB every 8 s. That goes on the log's connection, since a pulse that is late on a busy thin line would hang up every transfer.
+Its first whole run failed in 22 of 666 cases, though every script passed. In each, a line between two followers dropped large packets and had carried none, so nobody knew, and the leader counted as spare. Each line is now tried with 9 KiB every 8 s. That goes on the log's connection, since a pulse that is late on a busy thin line would hang up every transfer. All 666 cases now pass, in 14 minutes on four threads.
 
 ## Not covered
 

@@ -12,6 +12,6 @@
 
 **Fix.** Every voter whose log has such entries keeps them, translated, and marks its database as salvaged. That mark already meant "copy another, or serve if nobody has better". A salvaged member now ranks by how far it could apply, and takes no snapshot that ends before that. The special case by which one with a log served at once is gone. Letting all apply their logs was rejected before, since their outcomes can differ.
 
-**Test.** `upgrade_keeps_the_logs_end_on_one_disk.py`. `replay_outlives_its_member.py` loses that disk during the replay.
+**Test.** `upgrade_keeps_the_logs_end_on_one_disk.py`. `replay_outlives_its_member.py` loses that disk during the replay. The first script's set-up once failed one run in ten. The likely cause is that it took SQLite's sync of a new log header for a sync of the note. It now compares frames alone. Holding all syncs back did not work, since the send itself waits for one.
 
 **Cost.** Such a member reads as waiting until it has its copy. Still no majority matches the outcomes of the replayed entries.

@@ -36,9 +36,9 @@ def test():
     leader.stop()
     time.sleep(3)
     load = Load(net, streams=1)
-    if not load.moves(30):
+    if not load.moves(30) or any("507" in it for it in load.wrong):
         answer, said = fifth.call("POST", "/v1/messages?to=office-2", b"x"), one_line(fifth.cli("member list").out)
-        return f"{spare} could fail, but no mail moves without the leader. A send gets {answer}. {said[:450]}"
+        return f"{spare} could fail, but mail stops without the leader. A send gets {answer}. {said[:450]}"
     return load.finish()
 
 

@@ -16,7 +16,7 @@ from rig.power import Disk
 from rig.program import release
 from rig.verdict import CONTROL, need, run, until
 
-ROOM = 64 << 10
+ROOM, WAL_HEADER_BYTES = 64 << 10, 32
 
 
 def cut_power_after_mail(net):
@@ -30,20 +30,21 @@ def cut_power_after_mail(net):
     for member in net.members:
         member.ready()
 
-    def synced():
-        return [disk.as_synced((disk.folder / "store.db-wal").stat().st_ino) for disk in disks]
+    def synced_frames():
+        """The first write after a checkpoint syncs a new header, which holds no mail."""
+        return [disk.as_synced((disk.folder / "store.db-wal").stat().st_ino)[WAL_HEADER_BYTES:] for disk in disks]
 
     def pauses_between_syncs():
         for member in net.members:
             member.signal(SIGCONT)
         time.sleep(random.uniform(0.5, 1))  # They sync twice a second.
-        before, body = synced(), b"note %d" % len(sent)
+        before, body = synced_frames(), b"note %d" % len(sent)
         sent[net.members[0].insist("office-2", body)] = digest(body)
         time.sleep(0.01)
         for member in reversed(net.members):
             member.signal(SIGSTOP)
         time.sleep(0.01)
-        return synced() == before
+        return all(map(bytes.startswith, before, synced_frames()))
 
     until(pauses_between_syncs, 60, "a database is always synced first")
     for member, disk in zip(net.members, disks, strict=True):

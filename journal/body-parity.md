@@ -21,7 +21,7 @@ A member's copy with one bad block still counts, and is not replaced. Dropping i
 
 ## What it costs
 
-- 4 KiB of disk and of writing for each body, key, draft and piece: 0.1% of a 4 MiB piece, half again for a message of 4 KB, and twice the disk for a short note. Members send that much more to each holder.
+- 4 KiB of disk and of writing for each body, key, draft and piece: 0.1% of a 4 MiB piece, half again for a message of 4 KB, and twice the disk for a short note. At first it also [swelled backups and members' traffic](bugs/parity-swells-backups-and-members-traffic.md).
 - The room that is set aside for a key counts 8 KiB more of its message, which doubles it for the shortest. So a small disk takes about half as many short messages.
 - One pass of XOR over all content. Throughput was not measured.
 

@@ -1,6 +1,6 @@
 # Saved files bring back a token that was revoked after the office grew
 
-**Open.** Found by an independent tester (a model). `0b2438d0` brought it back: a program with the earlier fix passes.
+Found by an independent tester (a model). `0b2438d0` brought it back: a program with the earlier fix passes.
 
 **Promise.** Starting a copy of the folder "with a copy of `data`, ends those secrets too. Only a whole folder that was copied at one moment keeps them" (docs/operations.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** Only a plain office writes `data/tokens-in-use`. So a member's still equals the saved list, and `void_copies` (crates/api/src/access/tokens/restoring.rs) takes that for a move.
 
-**Fix to try.** Remove that file when the office becomes a member, or trust no twin in a store that was a member's.
+**Fix.** A member empties that file as it starts.
 
 **Test.** `backups/copy_revives_a_token_that_members_revoked.py`

@@ -1,6 +1,6 @@
 # After a lone member's repair, a new token gets a revoked one's drafts
 
-**Open.** Found by an independent tester (a model). Before `f7fbb5d2`, `repair` refused such a store.
+Found by an independent tester (a model). Before `f7fbb5d2`, `repair` refused such a store.
 
 **Promise.** A new token of an old name gets none of the old one's drafts (docs/cli.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** The first member still has the token's file, without its secret. `become_plain` (crates/office/src/lib.rs) gives `fit_to` no list, so a store without tokens counts as one whose tokens are unknown. The file stays, and passes on its id.
 
-**Fix to try.** Give it an empty list.
+**Fix.** It gives an empty list.
 
 **Test.** `damage/repair_passes_on_a_revoked_tokens_drafts.py`

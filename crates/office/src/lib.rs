@@ -135,13 +135,12 @@ impl Process {
     fn distrust_what_may_be_outdated(&self, store: &mut Store, header: &Header) -> Result<()> {
         let tokens = TokenFiles::of(&self.folder);
         let is_empty = header.epoch_state == EpochState::New && header.start.is_none();
-        if is_empty || header.epoch_state == EpochState::Old {
-            for name in tokens.void_copies()? {
-                tracing::warn!(
-                    name,
-                    "this token comes from a copy of the folder, and may have been revoked: make it again"
-                );
-            }
+        let may_be_old = is_empty || header.epoch_state == EpochState::Old;
+        for name in if may_be_old { tokens.void_copies() } else { tokens.void_outdated_copies() }? {
+            tracing::warn!(
+                name,
+                "this token comes from a copy of the folder, and may have been revoked: make it again"
+            );
         }
         let removals = store.take_back_old_removals();
         // An office must start on a full disk.
@@ -235,7 +234,7 @@ impl Process {
     }
 
     fn become_plain(&self, store: &Store) -> Result<()> {
-        let tokens = TokenFiles::of(&self.folder).fit_to(|prefix| store.reader()?.notes(prefix), None)?.join(", ");
+        let tokens = TokenFiles::of(&self.folder).fit_to(|prefix| store.reader()?.notes(prefix), Some(&[]))?.join(", ");
         tracing::warn!(tokens, "after its repair this is an office of one machine: make each scoped token again");
         self.folder.remove_seat()?;
         self.signals.restart(None);

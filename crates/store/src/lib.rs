@@ -49,7 +49,7 @@ pub use cipher::{DiskKey, ValueKey, random};
 pub use clock::Clock;
 pub use commit::Commit;
 pub use content::body_disk::BodyDisk;
-pub use content::parity::read_blocks;
+pub use content::parity::{read_blocks, strip as strip_parity, unstrip as unstrip_parity};
 pub use content::pins::Pins;
 pub use content::spool::{Replay, Spool};
 pub use database::FileId;

@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token reads
 """The saved files are copied with `token*`. The office grows, revokes a token, and shrinks to one member. After that
 `data` is copied. The disk is lost, and both copies are put back. The token must get 401.
 

@@ -1,4 +1,3 @@
-# Expected to fail: the revoked one's draft
 """docs/cli.md: a new token of an old name gets none of the old one's drafts. An office grows, and its only scoped token
 is revoked at the second member. The first goes on alone, loses its records and is repaired. The name is given again.
 

@@ -1,4 +1,3 @@
-# Expected to fail: yet the token exists
 """A stopped office's `data` has a disk of its own, which is full. `token create` must work, or else make no token.
 
 --control: the disk has room.

@@ -10,6 +10,7 @@ use futures_util::future::{BoxFuture, join_all, ready};
 use serde::{Deserialize, Serialize};
 use splitmesh_group::{Group, MemberId, Transfer};
 use splitmesh_placement::{Address, Location, Put, Refusal};
+use splitmesh_protocol::store::PARITY_BYTES;
 use splitmesh_store::{self as store, Item, Peers, Reader, wait_for};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -34,7 +35,8 @@ const READ_FOR: Duration = Duration::from_millis(500);
 /// It is sent by position, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Put(Put),
+    /// With whether each blob comes without its parity.
+    Put(Put, Vec<bool>),
     Read(Vec<Range<u64>>),
     Suspect(Address),
     /// For this long, erase nothing that a backup's snapshot may name.
@@ -59,6 +61,22 @@ fn joined(mut parts: Vec<Bytes>) -> Bytes {
     if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
 }
 
+fn strip(blob: Bytes) -> (Bytes, bool) {
+    store::strip_parity(&blob).map(|sealed| (blob.slice_ref(sealed), true)).unwrap_or((blob, false))
+}
+
+/// `None` if the content is not as long as the put says.
+fn blobs_of(put: &Put, stripped: &[bool], mut content: Bytes) -> Option<Vec<Bytes>> {
+    let take = |(nth, (_, len)): (usize, &(_, u64))| {
+        let is_stripped = *stripped.get(nth)?;
+        let sent = len.checked_sub(if is_stripped { PARITY_BYTES } else { 0 })? as usize;
+        let blob = (sent <= content.len()).then(|| content.split_to(sent))?;
+        Some(if is_stripped { store::unstrip_parity(&blob).into() } else { blob })
+    };
+    let blobs: Option<_> = put.blobs.iter().enumerate().map(take).collect();
+    blobs.filter(|_| content.is_empty())
+}
+
 fn len(range: &Range<u64>) -> usize {
     (range.end - range.start) as usize
 }
@@ -78,8 +96,9 @@ impl Transfers {
         if holder == self.shared.member {
             return self.shared.copies.holding.put(put, blobs).boxed();
         }
-        let content = joined(blobs);
-        let answer = self.group.transfer(holder, PUTS, Transfer { head: head(&Request::Put(put)), content });
+        let (blobs, stripped) = blobs.into_iter().map(strip).unzip();
+        let request = Transfer { head: head(&Request::Put(put, stripped)), content: joined(blobs) };
+        let answer = self.group.transfer(holder, PUTS, request);
         let stored = |answer: Transfer| postcard::from_bytes(&answer.head).ok();
         answer.map(move |answer| answer.ok().and_then(stored).unwrap_or(Err(Refusal::Unable))).boxed()
     }
@@ -223,13 +242,14 @@ impl Peers for Transfers {
 }
 
 /// The answering end. What must keep its order takes its place before this returns.
-pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> BoxFuture<'static, Transfer> {
+pub fn answer(shared: &Arc<Shared>, from: MemberId, request: Transfer) -> BoxFuture<'static, Transfer> {
     match postcard::from_bytes(&request.head) {
-        Ok(Request::Put(put)) if put.blobs.iter().map(|(_, len)| len).sum::<u64>() == request.content.len() as u64 => {
-            shared.copies.incoming_puts.note(&put);
-            let blobs = put.blobs.iter().map(|(_, len)| request.content.split_to(*len as usize)).collect();
-            let stored = shared.copies.holding.put(put, blobs);
-            return stored.map(|stored| Transfer { head: head(&stored), content: Bytes::new() }).boxed();
+        Ok(Request::Put(put, stripped)) => {
+            if let Some(blobs) = blobs_of(&put, &stripped, request.content) {
+                shared.copies.incoming_puts.note(&put);
+                let stored = shared.copies.holding.put(put, blobs);
+                return stored.map(|stored| Transfer { head: head(&stored), content: Bytes::new() }).boxed();
+            }
         }
         Ok(Request::Read(ranges)) => {
             let file = shared.files.bodies.lock().clone();
@@ -253,7 +273,7 @@ pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> Bo
         }
         Ok(Request::Suspect(address)) => drop(shared.copies.nudges.try_send(Nudge::Suspect(address))),
         Ok(Request::Pin { life, has_snapshot }) => shared.copies.holding.pin_for(from, life, has_snapshot),
-        Ok(Request::Put(_)) | Err(_) => {}
+        Err(_) => {}
     }
     ready(Transfer::default()).boxed()
 }

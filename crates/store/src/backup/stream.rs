@@ -1,6 +1,7 @@
 //! The entries of a backup, and the digest over them.
 
 use crate::cipher::{Cipher, encode};
+use crate::content::parity;
 use crate::database::{self, for_each};
 use crate::{Error, Result};
 use rusqlite::types::ValueRef;
@@ -36,6 +37,12 @@ pub enum Entry<'a> {
     LeftOut(splitmesh_protocol::Ranges),
     /// A sealed [`Colophon`], just before the end. Since format 7.
     Colophon(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// As `Content`, and its reader adds the parity.
+    StrippedContent {
+        offset: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
 }
 
 /// Binds all entries of a backup together, under the store's key.
@@ -133,6 +140,9 @@ impl<W: Write> EntryWriter<W> {
     }
 
     pub fn send_content(&mut self, start: u64, sealed: &[u8]) -> io::Result<()> {
+        if let Some(bytes) = parity::strip(sealed) {
+            return self.send_entry(&Entry::StrippedContent { offset: start, bytes });
+        }
         let mut chunks = (start..).step_by(CHUNK).zip(sealed.chunks(CHUNK));
         chunks.try_for_each(|(offset, bytes)| self.send_entry(&Entry::Content { offset, bytes }))
     }

@@ -1,7 +1,7 @@
 //! Turns a backup or a snapshot into a database and a file of bodies.
 
 use super::stream::{Column, Entry, damaged_backup, read_entries, read_format};
-use crate::content::bodies;
+use crate::content::{bodies, parity};
 use crate::database::{self, Database, NewDatabase, Schema};
 use crate::history::Table;
 use crate::{Error, Result, upgrade};
@@ -98,8 +98,16 @@ fn unpack_with(insert: &str, backup: impl Read, dir: &Path) -> Result<(NewDataba
         Entry::Content { offset, bytes } if format < upgrade::FIRST_ENCRYPTED => {
             Ok(bodies.write_all_at(bytes, offset)?)
         }
-        Entry::Content { offset, .. } if bodies::is_placed(&(offset..offset)) => Err(damaged_backup()),
+        Entry::Content { offset, .. } | Entry::StrippedContent { offset, .. }
+            if bodies::is_placed(&(offset..offset)) =>
+        {
+            Err(damaged_backup())
+        }
         Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, packing.add(offset, bytes.len() as u64))?),
+        Entry::StrippedContent { offset, bytes } => {
+            let bytes = parity::unstrip(bytes);
+            Ok(bodies.write_all_at(&bytes, packing.add(offset, bytes.len() as u64))?)
+        }
         Entry::Lacks(lacks) => {
             packing.lacks_history = lacks.history > 0;
             Ok(())

@@ -16,6 +16,8 @@ use std::os::unix::fs::FileExt;
 
 pub const LEN: usize = BLOCK as usize;
 const _: () = assert!(BLOCK == splitmesh_protocol::store::PARITY_BYTES);
+/// Beyond this the parity adds too little to be worth a copy.
+const LONGEST_STRIPPED: usize = 128 << 10;
 
 pub struct Sum([u8; LEN]);
 
@@ -44,6 +46,16 @@ fn xor(to: &mut [u8], from: &[u8]) {
 
 pub fn append(sealed: &mut Vec<u8>) {
     sealed.extend(Sum::of(sealed).into_parity(sealed.len()));
+}
+
+/// Most of a short message is its parity, which need not travel. [`unstrip`] gives back exactly what this takes off.
+pub fn strip(stored: &[u8]) -> Option<&[u8]> {
+    let len = stored.len().checked_sub(LEN).filter(|len| *len <= LONGEST_STRIPPED)?;
+    (Sum::of(stored).0 == [0; LEN]).then(|| &stored[..len])
+}
+
+pub fn unstrip(sealed: &[u8]) -> Vec<u8> {
+    [sealed, &Sum::of(sealed).into_parity(sealed.len())].concat()
 }
 
 /// A block that cannot be read stays zeros. It gives up at the second.

@@ -73,10 +73,10 @@ impl Locator {
         self.address == other.address
     }
 
-    /// Within the blob.
+    /// Within the blob, without its parity.
     fn range(&self, part: Part) -> Range<u64> {
         let sealed = self.label.without_parity(0);
-        if part == Part::Whole { 0..self.len } else { sealed.body.end()..sealed.bytes().end }
+        if part == Part::Whole { sealed.bytes() } else { sealed.body.end()..sealed.bytes().end }
     }
 
     /// The blob, if it began at `offset`. Only its length shows whether it has parity.
@@ -94,14 +94,6 @@ impl Locator {
         Ok(Opened { body: body.unwrap_or_default(), routing: self.label.routing.clone(), secrets })
     }
 
-    /// `bytes` are its [`Self::range`].
-    fn open_bytes(&self, cipher: &Cipher, bytes: &[u8], part: Part) -> Option<Opened> {
-        let open =
-            |bytes: &[u8]| self.open(cipher, Source::Memory { bytes, start: self.range(part).start }, 0, part).ok();
-        open(bytes).or_else(|| open(&self.mended(cipher, bytes)?))
-    }
-
-    /// `None` also if `bytes` are only a part of the blob.
     fn mended(&self, cipher: &Cipher, bytes: &[u8]) -> Option<Bytes> {
         let (whole, mut bytes) = (self.at(0), bytes.to_vec());
         (whole.bytes().end == bytes.len() as u64 && whole.mend(cipher, &mut bytes)).then(|| bytes.into())
@@ -140,46 +132,43 @@ impl Copies {
     /// A blob is damaged only if no member lists a copy. One whose copies could not be read is unavailable.
     pub async fn read(&self, locators: &[Locator], part: Part) -> Vec<Result<Opened>> {
         let has_met_damage = AtomicBool::new(false);
-        let mut read = self.read_part(locators, part, &has_met_damage).await;
-        // Mending an envelope takes all of its blob.
-        if part == Part::Envelope && has_met_damage.load(Relaxed) {
-            for (locator, read) in locators.chunks(1).zip(&mut read) {
+        let local = |locator: &Locator, offset| {
+            let open = |source: Source| locator.open(&self.cipher, source, offset, part);
+            locator.at(offset).open_part((&self.file, &self.cipher), format_args!("a copy"), open).ok()
+        };
+        let remote = |locator: &Locator, bytes: Bytes| {
+            let source = Source::Memory { bytes: &bytes, start: locator.range(part).start };
+            locator.open(&self.cipher, source, 0, part).inspect_err(|_| has_met_damage.store(true, Relaxed)).ok()
+        };
+        let mut read = self.gather(locators, |locator| locator.range(part), local, remote).await;
+        // Mending takes all of a blob, with its parity.
+        if has_met_damage.load(Relaxed) {
+            for (locator, read) in locators.iter().zip(&mut read) {
                 if read.is_err() {
-                    let whole = self.read_part(locator, Part::Whole, &has_met_damage).await.remove(0);
-                    *read = whole.map(|whole| Opened { body: Vec::new(), ..whole });
+                    let mended = self.read_sealed(std::slice::from_ref(locator)).await.remove(0);
+                    *read = mended
+                        .and_then(|it| locator.open(&self.cipher, Source::Memory { bytes: &it, start: 0 }, 0, part));
                 }
             }
         }
         read
     }
 
-    async fn read_part(&self, locators: &[Locator], part: Part, has_met_damage: &AtomicBool) -> Vec<Result<Opened>> {
-        let local = |locator: &Locator, offset| {
-            let open = |source: Source| locator.open(&self.cipher, source, offset, part);
-            locator.at(offset).open_part((&self.file, &self.cipher), format_args!("a copy"), open).ok()
-        };
-        let remote = |locator: &Locator, bytes: Bytes| {
-            let opened = locator.open_bytes(&self.cipher, &bytes, part);
-            has_met_damage.fetch_or(opened.is_none(), Relaxed);
-            opened
-        };
-        self.gather(locators, part, local, remote).await
-    }
-
     /// The sealed bytes, checked.
     pub(crate) async fn read_sealed(&self, locators: &[Locator]) -> Vec<Result<Bytes>> {
         let local = |locator: &Locator, offset| self.own_copy(locator, offset).ok().flatten();
         let remote = |locator: &Locator, bytes: Bytes| locator.mended(&self.cipher, &bytes);
-        self.gather(locators, Part::Whole, local, remote).await
+        self.gather(locators, |locator| 0..locator.len, local, remote).await
     }
 
     async fn gather<T>(
         &self,
         locators: &[Locator],
-        part: Part,
+        range: impl Fn(&Locator) -> Range<u64>,
         local: impl Fn(&Locator, u64) -> Option<T>,
         remote: impl Fn(&Locator, Bytes) -> Option<T>,
     ) -> Vec<Result<T>> {
+        let ranges = Vec::from_iter(locators.iter().map(range));
         let mut sources: Vec<_> = locators.iter().map(|locator| self.sources(locator)).collect();
         let failure = |sources: &Vec<Location>| match sources.is_empty() {
             true => Error::damaged("no member has a good copy of a message's content"),
@@ -187,7 +176,7 @@ impl Copies {
         };
         let mut read: Vec<_> = sources.iter().map(|sources| Err(failure(sources))).collect();
         // An envelope with no secret field lies whole in the catalog.
-        for (index, locator) in locators.iter().enumerate().filter(|(_, locator)| locator.range(part).is_empty()) {
+        for (index, locator) in locators.iter().enumerate().filter(|(index, _)| ranges[*index].is_empty()) {
             read[index] = remote(locator, Bytes::new()).ok_or_else(|| failure(&sources[index]));
             sources[index].clear();
         }
@@ -198,7 +187,7 @@ impl Copies {
                 asked.entry(member).or_default().push((index, offset));
             }
             let own = asked.remove(&self.me).unwrap_or_default();
-            let answers = join_all(asked.into_iter().map(|(member, asked)| self.ask(member, asked, locators, part)));
+            let answers = join_all(asked.into_iter().map(|(member, asked)| self.ask(member, asked, &ranges)));
             let mut note = |member, index: usize, opened: Option<T>| match opened {
                 Some(opened) => (read[index], sources[index]) = (Ok(opened), Vec::new()),
                 None => self.peers.iter().for_each(|peers| peers.suspect(member, locators[index].address)),
@@ -225,11 +214,10 @@ impl Copies {
         &self,
         member: MemberId,
         asked: Vec<(usize, u64)>,
-        locators: &[Locator],
-        part: Part,
+        in_blobs: &[Range<u64>],
     ) -> impl Future<Output = Vec<(MemberId, usize, Bytes)>> + use<> {
         let in_file = |&(index, offset): &(usize, u64)| {
-            let within = locators[index].range(part);
+            let within = &in_blobs[index];
             offset + within.start..offset + within.end
         };
         let ranges: Vec<_> = asked.iter().map(in_file).collect();

@@ -106,6 +106,7 @@ impl TokenFiles {
 
     /// For a member. A backup from before the office grew needs their ids.
     pub(super) fn void_all(&self) -> Result<()> {
+        self.empty_twin()?;
         self.all()?.iter().try_for_each(|token| self.void(&token.name).map(drop))
     }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
 use splitmesh_store::FileId;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 /// Lists the files that are in use. `data` has its twin, so the two agree only if they are of one moment.
@@ -26,7 +27,11 @@ impl TokenFiles {
     pub fn note_originals(&self) -> Result<()> {
         let _lock = self.lock()?;
         let files = self.names()?.iter().map(|name| self.original(name)).collect::<Result<Vec<_>>>()?;
-        self.lists().iter().try_for_each(|list| write_list(list, &files))
+        let lists = self.lists();
+        if self.do_lists_agree() && files == read_list(&lists[0]) {
+            return Ok(());
+        }
+        lists.iter().try_for_each(|list| write_list(list, &files))
     }
 
     pub(super) fn note_original(&self, name: &str) -> Result<()> {
@@ -35,8 +40,8 @@ impl TokenFiles {
     }
 
     pub(super) fn strike_original(&self, name: &str) -> Result<()> {
-        let file = self.original(name)?;
-        self.edit_lists(|files| files.retain(|it| it.hash != file.hash))
+        let (file, hash) = (self.file_id(name)?, self.hash(name).ok());
+        self.edit_lists(|files| files.retain(|it| it.file != file && Some(&it.hash) != hash.as_ref()))
     }
 
     fn edit_lists(&self, edit: impl FnOnce(&mut Vec<Original>)) -> Result<()> {
@@ -44,20 +49,52 @@ impl TokenFiles {
         let mut files = read_list(&list);
         // A `data` that is empty must stay so, for a restore.
         let has_data = Folder::at(&self.dir).data_path().read_dir().is_ok_and(|mut all| all.next().is_some());
-        let is_in_step = has_data && files == read_list(&twin);
+        let is_in_step = has_data && self.do_lists_agree();
         edit(&mut files);
-        write_list(&list, &files)?;
-        if is_in_step { write_list(&twin, &files) } else { Ok(()) }
+        if files == read_list(&list) {
+            return if is_in_step { Ok(()) } else { self.empty_twin() };
+        }
+        let written = write_list(&list, &files);
+        if written.is_ok() && is_in_step && write_list(&twin, &files).is_ok() {
+            return Ok(());
+        }
+        self.empty_twin().and(written)
     }
 
-    /// Takes the secret from each token whose file is a copy, and gives their names.
+    /// For when it cannot be kept up to date. That needs no room.
+    pub(super) fn empty_twin(&self) -> Result<()> {
+        let [_, twin] = self.lists();
+        if twin.metadata().is_ok_and(|twin| twin.len() > 0) {
+            File::create(twin)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn do_lists_agree(&self) -> bool {
+        let [list, twin] = self.lists().map(|path| (path.exists(), read_list(&path)));
+        list == twin
+    }
+
+    /// For a `data` that may be old. Takes the secret from each token whose file is a copy, and gives their names.
     /// A file that has moved along with both lists is no copy.
     pub fn void_copies(&self) -> Result<Vec<String>> {
+        self.void_unlisted(self.do_lists_agree())
+    }
+
+    /// The same for a `data` that is the latest. The files beside it may still have been put back, and it knows which live.
+    pub fn void_outdated_copies(&self) -> Result<Vec<String>> {
+        let [_, twin] = self.lists();
+        if twin.exists() && !self.do_lists_agree() { self.void_unlisted(true) } else { Ok(Vec::new()) }
+    }
+
+    fn void_unlisted(&self, is_twin_current: bool) -> Result<Vec<String>> {
         let ([listed, twin], mut voided) = (self.lists().map(|list| read_list(&list)), Vec::new());
         for name in self.names()? {
-            let found = self.original(&name)?;
-            let is_it = |it: &Original| it.hash == found.hash && (it.file == found.file || listed == twin);
-            if !listed.iter().any(is_it) && self.void(&name)? {
+            let (file, hash) = (self.file_id(&name)?, self.hash(&name).ok());
+            // A file in use that cannot be read must not stop the office.
+            let is_that_file = |it: &Original| it.file == file && hash.as_ref().is_none_or(|hash| *hash == it.hash);
+            let is_alive = is_twin_current && twin.iter().any(|it| Some(&it.hash) == hash.as_ref());
+            if !is_alive && !listed.iter().chain(&twin).any(is_that_file) && self.void(&name)? {
                 voided.push(name);
             }
         }
@@ -99,8 +136,15 @@ impl TokenFiles {
     }
 
     fn original(&self, name: &str) -> Result<Original> {
-        let hash = blake3::hash(&self.stored(name)?.unwrap_or_default()).to_string();
-        Ok(Original { file: FileId::of(&self.path(name)?)?, hash })
+        Ok(Original { file: self.file_id(name)?, hash: self.hash(name)? })
+    }
+
+    fn file_id(&self, name: &str) -> Result<FileId> {
+        Ok(FileId::of(&self.path(name)?)?)
+    }
+
+    fn hash(&self, name: &str) -> Result<String> {
+        Ok(blake3::hash(&self.stored(name)?.unwrap_or_default()).to_string())
     }
 }
 
@@ -110,8 +154,5 @@ fn read_list(path: &Path) -> Vec<Original> {
 }
 
 fn write_list(path: &Path, files: &[Original]) -> Result<()> {
-    if files != read_list(path) {
-        splitmesh_durable::replace(path, Access::Private, &serde_json::to_vec(files)?)?;
-    }
-    Ok(())
+    Ok(splitmesh_durable::replace(path, Access::Private, &serde_json::to_vec(files)?)?)
 }

@@ -13,7 +13,7 @@ from processes import Node
 
 TELLTALES = (CANARY.encode(), b"payroll", b"office-")
 # The documents say that these hold no bodies or keys.
-BOOKKEEPING = ("store.db*", "parity", "commits", "first", "traffic.json", "group/*.log")
+BOOKKEEPING = ("store.db*", "parity", "commits", "first", "traffic.json", "tokens-in-use", "group/*.log")
 
 
 def contents(path: Path) -> Iterator[tuple[Path, bytes]]:

@@ -54,6 +54,6 @@ pub(crate) struct Sender {
     please_link: Vec<Slot>,
     waiting_since: Time,
     /// When the oldest mail that it took over from the store was accepted, until any has moved. It counts from 1970.
-    restored_wait: Option<Time>,
+    restored_wait_s: Option<std::num::NonZeroU32>,
     rng: fastrand::Rng,
 }

@@ -64,7 +64,7 @@ impl Sender {
             please_link: Vec::new(),
             polling: Polling::default(),
             waiting_since: now,
-            restored_wait: None,
+            restored_wait_s: None,
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -74,8 +74,9 @@ impl Sender {
     }
 
     pub fn restore(&mut self, id: QueueId, rows: StoredQueue) {
-        let since = rows.pending_since_ms.filter(|_| !id.stream.is_of_parcels()).map(|ms| Time::from_millis(ms.get()));
-        self.restored_wait = self.restored_wait.into_iter().chain(since).min();
+        let since = rows.pending_since_ms.filter(|_| !id.stream.is_of_parcels());
+        let since = since.and_then(|ms| u32::try_from(ms.get() / 1000).ok()?.try_into().ok());
+        self.restored_wait_s = self.restored_wait_s.into_iter().chain(since).min();
         self.outbox.restore(id, rows);
     }
 
@@ -165,12 +166,15 @@ impl Sender {
 
     /// How long mail has not moved. The store does not know when it last did, so a start goes by its age.
     pub fn wait(&self, now: Time, date: Time) -> Option<Time> {
-        let age = self.restored_wait.map(|since| date.saturating_sub(since)).unwrap_or_default();
+        let age = self
+            .restored_wait_s
+            .map(|since| date.saturating_sub(Time::from_secs(since.get().into())))
+            .unwrap_or_default();
         Some(now.saturating_sub(self.waiting_since()?).max(age))
     }
 
     pub(super) fn begin_wait(&mut self, now: Time) {
-        (self.waiting_since, self.restored_wait) = (now, None);
+        (self.waiting_since, self.restored_wait_s) = (now, None);
     }
 
     pub fn usage(&self) -> MemoryUse {

@@ -21,4 +21,4 @@ sender's not knowing that a copy had left. A trace then showed the test to be wr
 **A wrong step.** We first added the labels to `Handling::Forward`. The tail of a 0.6 member's log is read with today's commands, so that would have stopped such a mailbox for good. The old variant keeps its place.
 
 **Cost.** 8 bytes in each parcel, and about 40 of the mailbox's memory. A tombstone covers at most 255 positions. The mailbox learns which parcels are cancelled, and which are copies of one message.
-If it erases a message and cannot store the tombstone, the later mail of that channel waits for its sender's next shift.
+If it erases a message and cannot store the tombstone, the later mail of that channel [is sealed again](bugs/refused-tombstone-strands-held-mail.md).

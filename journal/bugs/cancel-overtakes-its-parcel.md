@@ -8,6 +8,8 @@
 
 **Cause.** `set_progress` ends a message's parcel only once the message is settled, and a cancelled one is `overdue`. The tombstone overtakes the parcel, and so finds no label to erase.
 
-**Fix to try.** Withdraw a pending parcel with its message, unless later copies need it. Or seal the tombstone again when a withdrawn message's parcel is held.
+**Fixed in part.** A withdrawn message gets another tombstone when its parcel is held, so the mailbox erases it. The script fails with other words if it does not.
+
+**Fix to try.** The parcel still crosses the sender's link. Withdraw it with its message, unless later copies need it to link two queues.
 
 **Test.** `mailboxes/cancel_overtakes_its_parcel.py`

@@ -1,6 +1,6 @@
 # Refused channels wait long after the mailbox has room
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** "Mail that does not fit waits at its sender as `mailbox_full`" (docs/mailboxes.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Pace::on_refused` multiplies each stream's pause by the number of refused streams, and all pauses begin together. So nothing is tried for 500 s here, and by the same sum for three hours with 1 MiB on each.
 
-**Fix to try.** Stagger the pauses, so that one stream is tried at each turn, and end them all when a refused message is held.
+**Fix.** Each stream's pause ends one turn after the others', so something is tried as often as with one stream. When a refused message is held, the smallest of the others is tried at once. Ending all pauses then would send all of them in vain for each one that fits.
 
 **Test.** `mailboxes/refused_channels_outwait_room.py`

@@ -8,6 +8,8 @@
 
 **Cause.** `write_off_ahead` stores at most 1,024 runs, and drops further tombstones. Their parcels are erased, so the next message has no predecessor, and it and all behind it are refused.
 
+We left the erasing in place: a delay is better than the delivery of cancelled mail.
+
 **Fix to try.** Let the mailbox tell, with the next parcel, which labels it erased before it, or keep a tombstone that found no room at the mailbox until the mail before it has come.
 
 **Test.** `mailboxes/scattered_cancels_strand_held_mail.py`

@@ -8,6 +8,10 @@
 
 **Cause.** Mail waits for tombstones only for `notes_first`, which is 30 s. A note that then overtakes one names an erased parcel as its predecessor. The recipient refuses it and all behind it, and the mailbox drops them.
 
+**Fixed in part.** Mail that is not urgent now waits for all the notes that the mailbox had within those 30 s. The script fails with other words if that is stranded. Urgent mail keeps the bound, or one stolen office could delay everyone's for as long as a quota of notes takes.
+
+**Cost.** Other mail waits behind all senders' notes.
+
 **Fix to try.** Have the mailbox keep a sender's mail back while a tombstone of that sender which erased something is undelivered. That delays nobody else, so it needs no bound.
 
 **Test.** `mailboxes/slow_tombstones_strand_held_mail.py`

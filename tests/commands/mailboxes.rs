@@ -50,7 +50,12 @@ fn offices_that_are_never_on_together_get_their_mail_and_their_receipts() {
     ids.iter().chain([&withdrawn]).for_each(|id| drop(day.wait_for_state(id, "held")));
     assert_eq!(day.run(&["status", "--state", "held", "--json"]).ok().json_lines().len(), 4);
     assert_eq!(day.http("DELETE", &format!("/v1/messages/{withdrawn}"), &[], b"").json()["state"], "overdue");
-    eventually("the tombstone is at the mailbox", || (parcels_in(its_mailbox) >= 5).then_some(()));
+    eventually("the tombstone is at the mailbox", || {
+        let audit = day.get("/v1/audit");
+        let parcels = audit["ledgers"].as_array()?.iter().filter(|it| it["to"] == its_mailbox.name);
+        (parcels.filter(|it| it["state"] == "collected").count() >= 5).then_some(())
+    });
+    assert_eq!(parcels_in(its_mailbox), 4, "it has taken the place of the message");
     assert_eq!(day.get("/v1/messages")["messages"].as_array().unwrap().len(), 4, "parcels are no client's mail");
     assert!(day.run(&["doctor"]).stdout().contains("office-4 holds mail for this office"));
     daytime.stop(Signal::TERM);
@@ -81,7 +86,7 @@ fn offices_that_are_never_on_together_get_their_mail_and_their_receipts() {
         splitmesh().args(["audit", "check", "--json", "--roster", &network.path("roster"), &network.path("export")]),
         b"",
     );
-    assert!(checked.ok().json()["ledgers"].as_u64() >= Some(5));
+    assert!(checked.ok().json()["ledgers"].as_u64() >= Some(4));
 }
 
 #[test]

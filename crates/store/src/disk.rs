@@ -52,8 +52,17 @@ impl Disk {
         let free = self.free + self.reusable;
         let without_own_mail = (free + header.outbox_bytes).saturating_sub(2 * self.reserve);
         let beside_keys = free.saturating_sub(self.reserve - self.reserve / 7);
-        let small_inbox = (self.reserve * 3 / 4).saturating_sub(header.inbox_bytes);
+        let small_inbox = self.most_lent().saturating_sub(header.inbox_bytes);
         self.inbox_room().max(without_own_mail.min(beside_keys).min(small_inbox))
+    }
+
+    fn most_lent(self) -> u64 {
+        self.reserve * 3 / 4
+    }
+
+    /// How much of the inbox lies past its usual line.
+    pub(crate) fn lent_to_inbox(self, header: &Header) -> u64 {
+        (2 * self.reserve).saturating_sub(self.free + self.reusable).min(header.inbox_bytes).min(self.most_lent())
     }
 
     /// For the keys and parcels of mail that is queued already.

@@ -101,6 +101,18 @@ impl Tables for Commit<'_> {
         }))
     }
 
+    /// What the inbox has taken of the room for keys does not count against it.
+    fn lacks_room_for_urgent(&mut self, bytes: u64) -> Result<Option<String>> {
+        let lack = self.lacks_room(bytes)?;
+        if lack.is_none() || self.stall.is_some() {
+            return Ok(lack);
+        }
+        let disk = self.store.file.disk(self.totals.space + space(&self.written))?;
+        let set_aside = self.store.key_size.room_for(self.usage().to_key());
+        let needed = bytes + set_aside.saturating_sub(disk.lent_to_inbox(&self.totals.header));
+        Ok(lack.filter(|_| !disk.can_accept(needed)))
+    }
+
     fn room_for_keys(&self, bytes: u64) -> u64 {
         self.store.key_size.room_for(bytes)
     }

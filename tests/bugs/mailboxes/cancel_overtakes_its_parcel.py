@@ -1,4 +1,4 @@
-# Expected to fail: of a cancelled message
+# Expected to fail: were sent after the cancel
 """Promise: a cancelled message is "sent no more" (docs/api.md), and "A cancel has the mailbox erase the message"
 (docs/mailboxes.md).
 
@@ -34,10 +34,9 @@ def test():
     note = a.send(b, b"Sorry, wrong file.")
     a.await_state(note, "held")
     if not within(lambda: outbox_mib(box) < 1, 10):
-        return (
-            f"the mailbox keeps {outbox_mib(box):.0f} MiB of a cancelled message, "
-            f"and {sent_mib() - before:.0f} MiB were sent after the cancel"
-        )
+        return f"the mailbox keeps {outbox_mib(box):.0f} MiB of a cancelled message"
+    if sent_mib() - before > 7:
+        return f"{sent_mib() - before:.0f} MiB were sent after the cancel"
 
 
 run(test)

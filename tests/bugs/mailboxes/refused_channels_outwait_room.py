@@ -1,4 +1,3 @@
-# Expected to fail: after the mailbox had room
 """Promise: `mailbox_full` is for "mail that does not fit" (docs/mailboxes.md).
 
 Trigger: plain use. A full mailbox refuses one message of 50 KB on each of 40 channels. Its operator then raises the

@@ -1,9 +1,8 @@
-# Expected to fail: that were not cancelled never came
 """Promise: once a message reads `held` "its sender may then be switched off", and "mail arrives in the recipient's next
 shift" (docs/mailboxes.md).
 
-Trigger: the mailbox's disk is full when the first of six held notes is cancelled. The others still read `held` when
-their sender goes off, and the disk has room again before the recipient comes. --control: the disk is not filled.
+Trigger: the mailbox's disk is full when the first of six held notes is cancelled. Their sender goes off once the others
+read `held`, and the disk has room again before the recipient comes. --control: the disk is not filled.
 """
 
 import time
@@ -27,16 +26,24 @@ def test():
         time.sleep(2)
         a.json("DELETE", f"/v1/messages/{wrong}")
         time.sleep(12)
-        held = {id for id in right if a.state(id) == "held"}
+        fates = a.fates(right)
+        if fates == {("held", None): len(right)}:
+            a.stop()
+        elif fates != {("waiting", "mailbox_full"): len(right)}:
+            return f"the other notes read {fates}"
+    if not a.is_dead():
+        a.await_state(right[-1], "held")
         a.stop()
     b.start()
 
     def missing(ids):
-        return ids - {it["id"] for it in b.inbox()}
+        return set(ids) - {it["id"] for it in b.inbox()}
 
-    until(lambda: not missing({last}), 60, "the report did not arrive")
-    if not within(lambda: not missing(held), 15):
-        return f"{len(missing(held))} of {len(held)} held notes that were not cancelled never came"
+    until(lambda: not missing([last]), 60, "the report did not arrive")
+    if not within(lambda: not missing(right), 30):
+        return f"{len(missing(right))} of {len(right)} held notes that were not cancelled never came"
+    if not missing([wrong]):
+        return "the cancelled note came"
 
 
 run(test)

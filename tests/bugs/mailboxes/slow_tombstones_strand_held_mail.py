@@ -1,10 +1,11 @@
-# Expected to fail: that were not cancelled never came
+# Expected to fail: an urgent note that was not cancelled
 # Takes minutes.
 """Promise: once a message reads `held` "its sender may then be switched off", and "mail arrives in the recipient's next
 shift" (docs/mailboxes.md).
 
-Trigger: plain use. A clerk cancels 120 held notes one by one, and leaves the five behind them. The recipient has a link
-of 400 kbit/s, and stays on until the mailbox has nothing left for it. --control: its link is fast.
+Trigger: plain use. A clerk cancels 120 held notes one by one, and leaves the five behind them, and then the first of
+two urgent ones. The recipient has a link of 400 kbit/s, and stays on until the mailbox has nothing left for it.
+--control: its link is fast.
 """
 
 import time
@@ -20,8 +21,10 @@ def test():
     b.use_mailbox(box, a)
     wrong = a.batch(b, [({}, b"wrong")] * 120)
     right = a.batch(b, [({}, b"right")] * 5)
-    a.await_state(right[-1], "held")
-    for id in wrong:
+    wrong_urgent, urgent = a.batch(b, [({}, b"urgent")] * 2, "&priority=urgent")
+    for id in right[-1], urgent:
+        a.await_state(id, "held")
+    for id in *wrong, wrong_urgent:
         a.json("DELETE", f"/v1/messages/{id}")
         time.sleep(0.1)
     time.sleep(5)
@@ -37,6 +40,8 @@ def test():
     until(lambda: not missing() or box.metric("outbox_messages ") < 5, 240, "the mailbox did not empty", 0.5)
     if not within(lambda: not missing(), 15):
         return f"{len(missing())} of {len(right)} held notes that were not cancelled never came in a long shift"
+    if urgent not in b.drain():
+        return "an urgent note that was not cancelled never came"
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail: an urgent note was refused
 """Promise: as a disk fills, incoming mail stops before new messages do (docs/store.md), so that an inbox cannot stop
 an office from sending (journal/bugs/two-outboxes-block-each-other.md).
 

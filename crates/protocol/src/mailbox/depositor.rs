@@ -347,7 +347,7 @@ impl Depositor {
     pub fn on_deposited(&mut self, cx: &mut Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
         let pace = &mut self.paces[id.stream.priority() as usize];
         if is_held {
-            pace.has_no_room = false;
+            pace.on_held(cx.now, (id, position));
             self.left_to_mailbox_until = None;
             outbox.get_mut(id).into_iter().for_each(|queue| queue.note_held(cx, position));
         } else {
@@ -356,12 +356,16 @@ impl Depositor {
         }
     }
 
-    pub fn on_buried(&mut self, cx: &Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
+    pub fn on_buried(&mut self, cx: &mut Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
         if is_held {
             self.tombstones.on_held();
         } else {
-            self.tombstones.on_refused(cx, 0);
+            self.tombstones.on_refused(cx, Time::ZERO);
             outbox.get_mut(id).into_iter().for_each(|queue| queue.bury_again(position));
+            // The mailbox has erased the mail all the same, and the later copies name that as their predecessor.
+            if outbox.get(id).is_some_and(Queue::has_copies_to_bury) {
+                outbox.recall_from(cx, id, position + 1);
+            }
         }
     }
 

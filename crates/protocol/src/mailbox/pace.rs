@@ -74,8 +74,21 @@ impl Pace {
     pub fn on_refused(&mut self, cx: &Context, outbox: &Outbox, place: (QueueId, u64)) {
         self.forget_lapsed_refusals(outbox);
         let (streams, first) = (self.refused.len(), Refused { place, bytes: 0, backoff: Backoff::default() });
+        let others_wait = self.pauses().max().unwrap_or_default().saturating_sub(cx.now);
         let refused = self.refused.entry(place.0.stream).or_insert(first);
-        refused.backoff.on_refused(cx, refused.bytes * streams);
+        // The streams take turns, so that some try soon finds new room. A small message need not wait for large ones.
+        let cost = |tries| time_to_send(refused.bytes * tries, cx.tuning.refused_kbit_s);
+        let pause = cost(streams).min(others_wait + cost(1));
+        refused.backoff.on_refused(cx, pause);
+    }
+
+    /// If it had been refused, the mailbox has new room, which the smallest of the others may fit too.
+    pub fn on_held(&mut self, now: Time, place: (QueueId, u64)) {
+        self.has_no_room = false;
+        if self.refused.get(&place.0.stream).is_some_and(|refused| refused.place == place) {
+            let paused = self.refused.values_mut().filter(|refused| now < refused.backoff.paused_until);
+            paused.min_by_key(|refused| refused.bytes).into_iter().for_each(|next| next.backoff.paused_until = now);
+        }
     }
 
     /// Not while other mail is on its way there.
@@ -96,10 +109,10 @@ impl Backoff {
         self.refusals = 0;
     }
 
-    pub fn on_refused(&mut self, cx: &Context, wasted: usize) {
+    pub fn on_refused(&mut self, cx: &Context, least_pause: Time) {
         if cx.now >= self.paused_until {
             let [first, longest] = cx.tuning.deposit_pauses;
-            let pause = backoff(first, self.refusals, longest).max(time_to_send(wasted, cx.tuning.refused_kbit_s));
+            let pause = backoff(first, self.refusals, longest).max(least_pause);
             (self.paused_until, self.refusals) = (cx.now + pause, self.refusals + 1);
         }
     }

@@ -201,7 +201,8 @@ impl Demand {
             return Ok(Err(refusal));
         }
         let disk = bytes + messages * super::PARITY_BYTES + tables.room_for_keys(to_key);
-        Ok(tables.lacks_room(disk)?.map_or(Ok(giving_way), |cause| Err(Refusal::NoRoom(cause))))
+        let lack = if is_urgent { tables.lacks_room_for_urgent(disk)? } else { tables.lacks_room(disk)? };
+        Ok(lack.map_or(Ok(giving_way), |cause| Err(Refusal::NoRoom(cause))))
     }
 }
 

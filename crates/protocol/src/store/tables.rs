@@ -30,6 +30,9 @@ pub trait Tables {
     fn usage(&mut self) -> &mut OutboxUsage;
     /// Why new messages of so many bytes cannot be stored, if they cannot.
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>, Self::Error>;
+    fn lacks_room_for_urgent(&mut self, bytes: u64) -> Result<Option<String>, Self::Error> {
+        self.lacks_room(bytes)
+    }
     /// The command is from an earlier version's log, whose later entries name the streams that it chose.
     fn replays_earlier_version(&self) -> bool {
         false

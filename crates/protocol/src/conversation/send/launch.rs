@@ -30,6 +30,7 @@ impl Sender {
         self.assume_first_window(cx, path);
         self.hold_back(cx);
         self.withdraw_lost_spares(cx);
+        self.count_first_notes(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         let rescue_at = if may_launch { self.rescue(cx, path) } else { Time::MAX };
@@ -112,7 +113,7 @@ impl Sender {
 
     /// The streams of one priority take turns. Within one, the oldest queue goes first.
     fn next_queue(&self, cx: &Context, path: &Path, priority: Priority) -> Option<usize> {
-        let (queues, awaits_notes) = (self.outbox.queues(), cx.now < self.notes_first_until(cx));
+        let (queues, awaits_notes) = (self.outbox.queues(), self.awaits_notes(cx, priority));
         let may_go = |at: &usize| {
             let queue = &queues[*at];
             // An offer may have had no room for a queue that has ended.

@@ -46,7 +46,7 @@ impl Sender {
         self.depositor.get_or_insert_default().on_deposited(cx, &mut self.outbox, queue, position, is_held);
     }
 
-    pub fn on_buried(&mut self, cx: &Context, queue: QueueId, position: u64, is_held: bool) {
+    pub fn on_buried(&mut self, cx: &mut Context, queue: QueueId, position: u64, is_held: bool) {
         self.depositor.get_or_insert_default().on_buried(cx, &mut self.outbox, queue, position, is_held);
     }
 
@@ -104,8 +104,12 @@ impl Sender {
         }
     }
 
+    fn notes(&self) -> impl Iterator<Item = &Queue> {
+        self.outbox.queues().iter().filter(|queue| queue.id.stream == Stream::of_notes())
+    }
+
     pub fn has_notes(&self) -> bool {
-        self.outbox.queues().iter().any(|queue| queue.id.stream == Stream::of_notes() && queue.has_work())
+        self.notes().any(Queue::has_work)
     }
 
     /// Only the recipient's budget keeps some mail here.
@@ -123,6 +127,22 @@ impl Sender {
             return Time::ZERO;
         }
         self.recipient.back_at().map_or(Time::MAX, |at| at + cx.tuning.notes_first)
+    }
+
+    pub(super) fn count_first_notes(&mut self, cx: &Context) {
+        if cx.now < self.notes_first_until(cx) {
+            let living = self.notes().find(|queue| queue.id.incarnation == cx.incarnation());
+            self.recipient.set_first_notes_end(living.map_or(0, |queue| queue.unresolved().end()));
+        }
+    }
+
+    /// Past that bound, all but urgent parcels still wait for the notes that came within it, which a thin link delays.
+    pub(super) fn awaits_notes(&self, cx: &Context, priority: Priority) -> bool {
+        let has_first_notes = |queue: &Queue| {
+            let is_first = |at| queue.id.incarnation != cx.incarnation() || at < self.recipient.first_notes_end();
+            queue.unresolved().first().is_some_and(is_first)
+        };
+        cx.now < self.notes_first_until(cx) || priority != Priority::Urgent && self.notes().any(has_first_notes)
     }
 
     /// Urgent mail goes both ways.

@@ -177,6 +177,10 @@ impl Queue {
         self.unresolved.is_empty()
     }
 
+    pub fn unresolved(&self) -> &Ranges {
+        &self.unresolved
+    }
+
     pub fn has_undelivered(&self) -> bool {
         self.rows.unsettled.end() > self.rows.delivered.end() || self.undelivered() > 0
     }

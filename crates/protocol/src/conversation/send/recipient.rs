@@ -27,6 +27,8 @@ struct ForParcels {
     full_streams: Vec<Stream>,
     /// When it first answered after an absence.
     back_at: Option<Time>,
+    /// Where the notes end that this incarnation had for it soon after that.
+    first_notes_end: u64,
 }
 
 impl Recipient {
@@ -66,6 +68,14 @@ impl Recipient {
 
     pub fn back_at(&self) -> Option<Time> {
         self.parcels.as_ref()?.back_at
+    }
+
+    pub fn first_notes_end(&self) -> u64 {
+        self.parcels.as_ref().map_or(0, |parcels| parcels.first_notes_end)
+    }
+
+    pub fn set_first_notes_end(&mut self, end: u64) {
+        self.parcels.iter_mut().for_each(|parcels| parcels.first_notes_end = end);
     }
 
     pub fn has_said_what_it_holds(&self) -> bool {

@@ -163,6 +163,8 @@ impl Queue {
         if let Some(copies) = self.rows.sealed.as_mut().filter(|copies| copies.deposited.contains(position)) {
             copies.deposited.remove(position..position + 1);
             copies.held.insert(position..position + 1);
+            // A tombstone that has overtaken it erased nothing.
+            copies.buried.remove(position..position + 1);
         }
         if is_planted(Bug::TrustMailbox) {
             self.settle(cx, (position..position + 1).into(), Verdict::Delivered);

@@ -7,14 +7,14 @@ from .program import must
 from .verdict import until
 
 
-def draft(office, to, text, files=(), **more):
+def draft(office, to, text, files=(), bulletin=False, **more):
     """Saves a draft and uploads its files, as the page does. Gives its id."""
     id, named = os.urandom(16).hex(), {os.urandom(16).hex(): content for content in files}
     entries = [
         {"id": file, "name": f"file{number}.bin", "type": None, "bytes": len(content)}
         for number, (file, content) in enumerate(named.items())
     ]
-    words = letter(to=[it.name for it in to], subject="Report", text=text, files=entries)
+    words = letter(to=[it.name for it in to], subject="Report", text=text, files=entries, bulletin=bulletin)
     office.json(
         "PUT", f"/v1/mail/{id}", {"letter": words, "version": {"editor": "e", "count": 1}, "based_on": None}, **more
     )

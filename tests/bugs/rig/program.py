@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from .verdict import need, say
@@ -36,3 +37,11 @@ def must(*args, **options):
 
 def spawn(command, **options):
     return subprocess.Popen(list(map(str, command)), **options)
+
+
+def family(pid):
+    """The process and all its descendants, parents first."""
+    children = []
+    with suppress(OSError):
+        children = [int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()]
+    return [pid, *(it for child in children for it in family(child))]

@@ -1,0 +1,13 @@
+# A bulletin of several commits asks for disk for each office
+
+**Open.** Found by an independent tester (a model).
+
+**Promise.** [The page's guide](../../docs/page.md): "A file takes disk twice until it is picked up".
+
+**How it shows.** With 500 MiB free, a bulletin to 24 offices with files of 7 and 6 MiB gets `disk_full`. Before [the check of a letter's room](letter-of-9-mib-goes-in-part.md) it went with 300 MiB free.
+
+**Cause.** `Plan::check_room` asks as an upload, and `Upload::demand` wants room for a key for each recipient. The real commit of a file of up to 8 MiB counts a shared body once. By the code, 3,000 offices need over 12 GiB, and the refusal first releases spares to make room.
+
+**Fix to try.** Ask for keys for each recipient only for a part that will go as an upload.
+
+**Test.** `page/bulletin_asks_disk_for_each_office.py`.

@@ -1,0 +1,13 @@
+# Feeders stay as zombies where `recv` is the first process
+
+**Open.** Found by an independent tester (a model).
+
+**Promise.** `recv --follow` can run for ever.
+
+**How it shows.** In a container with no init, a command that leaves part of a large message unread mostly leaves a dead process too. By the code, so does each failed try. They count against the container's limit.
+
+**Cause.** [The guard](../guard-in-its-own-session.md) exits as soon as the shell has, often before its feeder. That becomes a child of `recv`, which waits only for guards.
+
+**Fix to try.** Have `recv` reap other children between commands. That also covers the helpers that a command leaves behind.
+
+**Test.** `applications/feeders_stay_as_zombies.py`.

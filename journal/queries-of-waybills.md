@@ -16,7 +16,7 @@ Only the last was built. The figures are estimates.
 | Ping every link that a waybill lists | About 50 pings for each waybill, with no fault anywhere. That is some 8 KB for a lone 4 KB note. |
 | List only links that were heard lately, or let TCP time out sooner | Each sender still lists a dead link once or twice. A region of a hundred senders behind one failed path would convict it. |
 | The recipient tells senders which relays to ping in future | Headquarters samples each of 3,000 senders about once an hour, so no second sample would come in time. |
-| **A query and its answer, for that very transfer** | Two small frames and one ping for each missing share, and only for a relay that has passed a trial. A conviction comes 4 s later. |
+| **A query and its answer, for that very transfer** | Two small frames and one ping for each missing share, and only for a relay that has passed a trial. The query goes when the waybill comes: [at first it waited](bugs/short-links-hide-a-jammer.md). |
 
 The pings also end the dead links within a minute or so. A sender answers only for waybills that it has sent, once each, so a stolen recipient can cause no flood of pings.
 A query goes by the relay that brought the waybill. If that one drops it, one sample is lost.

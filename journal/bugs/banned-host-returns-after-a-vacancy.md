@@ -1,6 +1,6 @@
 # A banned host comes back with its token, once its slot is vacated
 
-**Open.** Found by an independent tester (a model), after 0.7.0.
+**Found by.** An independent tester (a model), after 0.7.0.
 
 **Promise.** A banned relay's "join token enrols no more relays" (docs/jammers.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** Only `Records::read` (src/admin/joining/tokens.rs) notes a suspension, at a join or `operator token`. The next list of bans leaves out a relay that has lost its slot, so by then nothing shows the ban. `ban_outlasts_rotation_and_token.py` tries a join in between.
 
-**Fix to try.** Note suspensions whenever the operator's folder saves its roster, or keep departed keys in the list.
+**Fix.** Every command of the operator, and each roll call of its service, notes suspensions first.
+
+**What is left.** A folder that never holds the list with that ban cannot note it.
 
 **Test.** `jammers/banned_host_returns_after_a_vacancy.py`

@@ -1,6 +1,6 @@
 # `doctor` passes a machine that can connect to no relay
 
-**Open.** Found by an independent tester (a model), after 0.7.0.
+**Found by.** An independent tester (a model), after 0.7.0.
 
 **Promise.** `doctor` "tries the relays", and reports `blocked_port` (docs/operations.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** [A fix for proxies](doctor-ignores-the-units-proxy.md) has `examine_office` (src/inspect/doctor.rs) call any fault of its probe good while the office can send, whether or not that has a proxy.
 
-**Fix to try.** Excuse the fault only if the office says that it uses a proxy, or make it a warning.
+**Fix.** While the office can send, the fault is a warning, with its own code and advice.
+
+**Cost.** An office whose proxy is named only in its unit gets that warning too.
 
 **Test.** `package/doctor_misses_a_new_firewall.py`

@@ -1,6 +1,6 @@
 # The guide's join service cannot read its key's secret
 
-**Open.** Found by an independent tester (a model), after 0.7.0.
+**Found by.** An independent tester (a model), after 0.7.0.
 
 **Promise.** Step 1 of docs/deployment.md locks the operator's key, and `systemctl enable --now splitmesh-operator@operator` then serves joins.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `key new` makes the secret as root, for root alone. [The fix for offices](guides-office-cannot-read-its-secret.md) covers only `init office`, and the guide has no step for a locked operator's key.
 
-**Fix to try.** Give a packaged operator's folder and secret to `splitmesh-operator`, or print that step.
+**Fix.** The guide prints the `chown`, and the test runs the guide's lines. `key new` cannot do it: it does not know whose key it makes, and the root's must not go to a service's user.
 
 **Test.** `package/guides_operator_cannot_read_its_secret.py`

@@ -1,6 +1,6 @@
 # A jammer is not named if its senders' links last under 34 s
 
-**Open.** Found by an independent tester (a model), after 0.7.0.
+**Found by.** An independent tester (a model), after 0.7.0.
 
 **Promise.** "While mail flows, a jammer becomes a suspect within five minutes" (docs/jammers.md). This kind is not among its exceptions.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A missing share counts only if its sender vouches for the same link 34 s later (`take_answers` in crates/protocol/src/jamming/queries.rs). The waybill needed that link for only 10 s.
 
-**Fix to try.** Send the query when the waybill comes, and keep the answer for the judgement. Or list this exception.
+**Fix.** The recipient asks as soon as the waybill comes, and keeps the answer until it judges. So the link must last 14 s.
+
+**Cost.** A doubted relay is also asked about for a share that is only late.
+
+**What is left.** A jammer that closes its senders' links more often than that still escapes.
 
 **Test.** `jammers/short_links_hide_a_jammer.py`

@@ -116,6 +116,8 @@ fn open(args: SignatoryArgs) -> Result<(Signatory, OperatorId)> {
     let Signer::Operator(id) = signatory.signer else {
         bail!("that folder holds the delegate's key, not an operator's")
     };
+    // It notes bans before a relay can lose its slot. Damaged tokens must not stop that, and their users report them.
+    drop(tokens::Records::read(&signatory));
     Ok((signatory, id))
 }
 

@@ -87,7 +87,8 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     let way_out = match prober.examine(&roster, true) {
         // The office's environment may name another proxy than this command's.
         tried if tried.problem.is_some() && settings.proxy.is_none() && status.is_some_and(|it| it.office.can_send) => {
-            Finding::good("relays", "the office reaches them, though this command does not")
+            let detail = format!("{}. The office still has links, by a proxy of its own or from before", tried.detail);
+            Finding { problem: None, warning: tried.problem.map(str::to_owned), detail, ..tried }
         }
         tried => tried,
     };

@@ -106,35 +106,37 @@ impl JammerWatch {
         let Some(opened) = sealed.open(&key) else { return Intake::BadTag };
         let Ok(waybill) = opened else { return Intake::Useless };
         match waybill.sequel {
-            None => self.samples.on_waybill(from, back.first, waybill),
+            None => {
+                if let Some(mut missing) = self.samples.on_waybill(from, back.first, waybill) {
+                    missing.slots.retain(|slot| self.dossiers.get(slot).is_some_and(|it| it.is_judged_by_mail(now)));
+                    self.queries.unsent.extend(Some(missing).filter(|it| !it.slots.is_empty()));
+                }
+            }
             Some(Sequel::Query) => self.queries.on_query(now, links, from, back.first, &waybill),
             Some(Sequel::Answer) => {
-                for slot in self.queries.on_answer(from, &waybill) {
-                    self.dossiers.get_mut(&slot).into_iter().for_each(|dossier| dossier.count_share(now, from, true));
-                }
+                self.samples.on_answer(from, waybill.transfer, self.queries.on_answer(from, &waybill))
             }
         }
         Intake::Spare
     }
 
-    /// Returns what to ask the senders.
-    fn judge_samples(&mut self, now: Time, links: &LinkManager) -> Vec<Listing> {
-        let mut queries = Vec::new();
-        for (mut missing, outcomes) in self.samples.judge(now, links) {
-            for (slot, outcome) in outcomes {
-                if outcome != Outcome::Prompt || self.dossiers.contains_key(&slot) {
-                    self.dossier(links.roster(), slot).into_iter().for_each(|it| it.note(now, missing.peer, outcome));
+    fn judge_samples(&mut self, now: Time, links: &LinkManager) {
+        for (from, slot, outcome, was_reached) in self.samples.judge(now, links) {
+            if (outcome != Outcome::Prompt || self.dossiers.contains_key(&slot))
+                && let Some(dossier) = self.dossier(links.roster(), slot)
+            {
+                dossier.note(now, from, outcome);
+                if outcome == Outcome::Missing && was_reached {
+                    dossier.count_share(now, from, true);
                 }
             }
-            missing.slots.retain(|slot| self.dossiers.get(slot).is_some_and(|it| it.is_judged_by_mail(now)));
-            queries.extend(Some(missing).filter(|it| !it.slots.is_empty()));
         }
-        queries
     }
 
     /// Returns the bytes that it has sent.
     fn exchange_waybills(&mut self, now: Time, links: &mut LinkManager, may_send: bool) -> usize {
-        let queries = self.judge_samples(now, links).into_iter().map(|it| (it, Sequel::Query));
+        self.judge_samples(now, links);
+        let queries = std::mem::take(&mut self.queries.unsent).into_iter().map(|it| (it, Sequel::Query));
         let answers = self.queries.take_answers(now, links).into_iter().map(|it| (it, Sequel::Answer));
         let mut sent = 0;
         if let Some((listing, key)) = self.samples.take_waybill(now, links, &mut self.rng).filter(|_| may_send) {

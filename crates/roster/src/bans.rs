@@ -62,11 +62,14 @@ impl Roster {
         self.pins.get(&ListId::Offices).filter(|_| stand).into_iter().flat_map(Pins::bans)
     }
 
-    /// Those that a retired key has added to the pin's.
-    pub(crate) fn unadopted_bans(&self) -> impl Iterator<Item = Slot> {
-        let is_retired = self.bans().is_some_and(|signed| signed.body.epoch < self.charter().delegate.epoch);
+    /// Those that a retired key has banned since the pin, and with `true` those whose pinned bans it has lifted.
+    pub(crate) fn unadopted_bans(&self) -> impl Iterator<Item = (Slot, bool)> {
+        let retired = self.bans().filter(|signed| signed.body.epoch < self.charter().delegate.epoch);
         let pinned = BTreeSet::from_iter(self.pinned_bans());
-        self.listed_bans().filter(move |(_, key)| is_retired && !pinned.contains(key)).map(|(slot, _)| slot)
+        self.listed_bans().filter_map(move |(slot, key)| {
+            let is_lifted = !retired?.body.keys.contains(&key);
+            (is_lifted || !pinned.contains(&key)).then_some((slot, is_lifted))
+        })
     }
 
     /// The latest list, unless its key has no more say.

@@ -23,7 +23,7 @@ use crate::{
     Applied, Charter, Error, Identity, MAX_UPDATE, Member, OfficeEntry, OfficeId, Proposal, PublicKey, Roster, Signer,
     Update,
 };
-use grant::{Choice, adopted, granted};
+use grant::{Choice, adopted, granted, place_of_ban};
 use pin::{Annex, ClosedBy, Closing, Page, Pin, Pinned};
 use splitmesh_flow::Slot;
 use std::collections::{BTreeMap, BTreeSet};
@@ -246,6 +246,17 @@ impl Adopter<'_> {
         Ok(deltas.into_iter().map(kind).map(Update::new).collect())
     }
 
+    /// One list settles them all, so it waits until each lifted ban is adopted or dropped.
+    fn adopt_bans(&self) -> Result<Option<Update>, Error> {
+        let changes = BTreeMap::from_iter(self.roster.unadopted_bans());
+        let is_refused = |slot: &Slot| self.refused.contains(&place_of_ban(*slot));
+        if changes.is_empty() || !self.drops_rest && changes.keys().any(is_refused) {
+            return Ok(None);
+        }
+        let kept = self.roster.listed_bans().filter(|(slot, _)| changes.get(slot) != Some(&true) || is_refused(slot));
+        self.roster.sign_bans(self.identity, kept.map(|(_, key)| key).collect()).map(Some)
+    }
+
     /// It first repeats the pinned entries that it brings back, so that whoever saw them revoked knows that it is meant.
     fn seal_offices(&self) -> Result<Vec<Update>, Error> {
         let (mut list, mut updates) = ((*self.roster.offices).clone(), Vec::new());
@@ -382,7 +393,7 @@ impl Roster {
             }
             _ => {
                 let offices = places(&self.offices).chain(places(&self.roles)).map(|id| Member::Office(OfficeId(id)));
-                offices.chain(self.unadopted_bans().map(Member::Relay)).collect()
+                offices.chain(self.unadopted_bans().map(|(slot, _)| Member::Relay(slot))).collect()
             }
         }
     }
@@ -493,9 +504,8 @@ impl Roster {
             OfficeEntry { key, former_keys: keys.to_vec(), ..office.clone() }
         };
         let roles = adopter.adopt(&self.roles, Kind::Roles, |roles, _| *roles)?;
-        let listed = self.listed_bans().map(|(_, key)| key);
-        let bans = self.unadopted_bans().next().map(|_| self.sign_bans(identity, listed.collect())).transpose()?;
-        Ok([adopter.adopt(&self.offices, Kind::Offices, voiding)?, roles, Vec::from_iter(bans)].concat())
+        Ok([adopter.adopt(&self.offices, Kind::Offices, voiding)?, roles, Vec::from_iter(adopter.adopt_bans()?)]
+            .concat())
     }
 
     /// A new key that has adopted or dropped all closes the handover. A quorum must have shown this roster.

@@ -1,4 +1,3 @@
-# Expected to fail: the banned host's token enrols it again
 """A banned relay's "join token enrols no more relays" (docs/jammers.md).
 
 A host that joined by itself is banned, and the operator's folder hears of it. The operator vacates its slot, and the

@@ -1,4 +1,3 @@
-# Expected to fail: after the rotation and `take-over`, offices shun
 """`--remove` ends a ban, and "Bans outlast a rotation of the delegate's key" (docs/jammers.md).
 
 While a routine rotation's draft is with the root, the delegate lifts one ban to make room for another. Both changes are
@@ -34,7 +33,10 @@ def test():
     CONTROL and net.cli("roster", "export", "--dir", "HQ", "change.roster")
     need(banned() == ["north-1"], "the bans are wrong before the rotation")
     net.rotate("change.roster")
-    net.cli("delegate", "take-over", "--dir", "new-delegate", "--office", "HQ", show=True)
+    take_over = "delegate", "take-over", "--dir", "new-delegate", "--office", "HQ"
+    for grant in net.json(*take_over)["waiting"]:
+        net.cli(*take_over, "--adopt", grant["name"], "--drop-rest", show=True)
+    need(net.json(*take_over)["closed"], "the handover is not closed")
     if banned() != ["north-1"]:
         return f"after the rotation and `take-over`, offices shun {banned()}, and not the jammer north-1"
 

@@ -1,4 +1,3 @@
-# Expected to fail: `doctor` finds nothing wrong with the way to the relays
 """`doctor` "tries the relays without disturbing any link", and has `blocked_port` for a firewall (docs/operations.md).
 
 A firewall begins to refuse an office's new connections to the relays, and leaves the open ones alone. No proxy is set

@@ -1,10 +1,11 @@
-# Expected to fail: the operator's service of the guide never starts
 """docs/deployment.md: an operator's key is locked as step 1 asks, and its folder then serves joins under the unit.
 
 Trigger: the answer is `--key-file`, on a stick or share with owners. The control gives the secret to the unit's user.
 """
 
-from rig.debian import Machine, package
+import re
+
+from rig.debian import REPO, Machine, package
 from rig.verdict import CONTROL, run, within
 
 FOLDER, UNIT = "/var/lib/splitmesh/operator", "splitmesh-operator@operator"
@@ -22,7 +23,8 @@ def test():
         machine.sh(f"splitmesh roster update --dir {FOLDER} net.roster")
         if CONTROL:
             machine.sh("chown splitmesh-operator /media/stick/secret")
-        machine.sh(f"systemctl enable --now {UNIT}")
+        for line in re.findall(r"^sudo (.*splitmesh-operator.*)", (REPO / "docs/deployment.md").read_text(), re.M):
+            machine.sh(line)
         if not within(lambda: "serving joins" in machine.journal(UNIT, 50), 60 if CONTROL else 15, 0.5):
             words = next(line for line in machine.journal(UNIT, 50).splitlines() if "secret" in line)
             return f"the operator's service of the guide never starts: {words}"

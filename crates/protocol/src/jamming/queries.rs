@@ -26,6 +26,7 @@ pub(super) struct Listing {
 
 #[derive(Default)]
 pub(super) struct Queries {
+    pub unsent: Vec<Listing>,
     /// By whether it is a query, and so of the peer's transfer.
     sent: BTreeMap<(OfficeId, TransferId, bool), Listing>,
     /// With when each is due.
@@ -75,6 +76,6 @@ impl Queries {
     }
 
     pub fn due(&self) -> Time {
-        self.answers.first().map_or(Time::MAX, |(due, _)| *due)
+        if self.unsent.is_empty() { self.answers.first().map_or(Time::MAX, |(due, _)| *due) } else { Time::ZERO }
     }
 }

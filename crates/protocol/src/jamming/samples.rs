@@ -46,8 +46,9 @@ struct Watched {
     key: TagKey,
     begun_at: Time,
     arrivals: BTreeMap<Slot, Time>,
-    /// With the relay that brought it.
-    waybill: Option<(Waybill, Slot)>,
+    waybill: Option<Waybill>,
+    /// The relays that got their shares, by the sender's answer.
+    reached: Vec<Slot>,
 }
 
 #[derive(Default)]
@@ -120,7 +121,14 @@ impl Samples {
             let Some((_, id)) = highest else { return };
             self.watched.remove(&id);
         }
-        let watched = Watched { rank, key: key.clone(), begun_at: now, arrivals: BTreeMap::new(), waybill: None };
+        let watched = Watched {
+            rank,
+            key: key.clone(),
+            begun_at: now,
+            arrivals: BTreeMap::new(),
+            waybill: None,
+            reached: Vec::new(),
+        };
         self.watched.insert((transfer, from), watched);
         self.next_judgement.get_or_insert(now + WATCHED_FOR);
     }
@@ -173,9 +181,18 @@ impl Samples {
         self.watched.iter().find(|(id, _)| id.1 == from).map(|(_, watched)| &watched.key)
     }
 
-    pub(super) fn on_waybill(&mut self, from: OfficeId, through: Slot, waybill: Waybill) {
-        if let Some(watched) = self.watched.get_mut(&(waybill.transfer, from)) {
-            watched.waybill = Some((waybill, through));
+    /// Returns the listed relays that have brought nothing so far.
+    pub(super) fn on_waybill(&mut self, peer: OfficeId, through: Slot, waybill: Waybill) -> Option<Listing> {
+        let transfer = waybill.transfer;
+        let watched = self.watched.get_mut(&(transfer, peer)).filter(|it| it.waybill.is_none())?;
+        let slots = waybill.listed().filter(|slot| !watched.arrivals.contains_key(slot)).collect();
+        watched.waybill = Some(waybill);
+        Some(Listing { peer, transfer, begun_at: watched.begun_at, slots, through })
+    }
+
+    pub(super) fn on_answer(&mut self, from: OfficeId, transfer: TransferId, reached: Vec<Slot>) {
+        if let Some(watched) = self.watched.get_mut(&(transfer, from)) {
+            watched.reached.extend(reached);
         }
     }
 
@@ -190,8 +207,8 @@ impl Samples {
         is_within
     }
 
-    /// For each transfer whose time is up: the relays that brought nothing, and what became of each listed share.
-    pub(super) fn judge(&mut self, now: Time, links: &LinkManager) -> Vec<(Listing, Vec<(Slot, Outcome)>)> {
+    /// Each listed share of the transfers whose time is up, with its sender and whether that reached the relay.
+    pub(super) fn judge(&mut self, now: Time, links: &LinkManager) -> Vec<(OfficeId, Slot, Outcome, bool)> {
         if self.last_share_at.is_some_and(|at| now >= at + MEMORY) {
             *self = Self { pick: self.pick.take(), ..Self::default() };
         }
@@ -199,12 +216,10 @@ impl Samples {
             return Vec::new();
         }
         let mut judged = Vec::new();
-        for ((transfer, peer), watched) in self.watched.extract_if(.., |_, it| now >= it.begun_at + WATCHED_FOR) {
-            let Watched { waybill: Some((_, through)), begun_at, .. } = watched else { continue };
-            let mut outcomes = watched.outcomes();
-            outcomes.retain(|(slot, _)| links.has_trusted_since(*slot, begun_at));
-            let slots = outcomes.iter().filter(|(_, it)| *it == Outcome::Missing).map(|(slot, _)| *slot).collect();
-            judged.push((Listing { peer, transfer, begun_at, slots, through }, outcomes));
+        for ((_, from), watched) in self.watched.extract_if(.., |_, it| now >= it.begun_at + WATCHED_FOR) {
+            let outcomes = watched.outcomes().into_iter();
+            let of_sound_links = outcomes.filter(|(slot, _)| links.has_trusted_since(*slot, watched.begun_at));
+            judged.extend(of_sound_links.map(|(slot, outcome)| (from, slot, outcome, watched.reached.contains(&slot))));
         }
         self.refused_at.retain(|_, at| now < *at + WAYBILL_GAP);
         self.next_judgement = self.watched.values().map(|it| it.begun_at + WATCHED_FOR).min();
@@ -220,7 +235,7 @@ impl Samples {
 impl Watched {
     /// None if most shares were missing or slow, which no few relays can cause.
     fn outcomes(&self) -> Vec<(Slot, Outcome)> {
-        let listed = self.waybill.iter().flat_map(|(waybill, _)| waybill.listed());
+        let listed = self.waybill.iter().flat_map(Waybill::listed);
         let delay_of = |slot| self.arrivals.get(&slot).map_or(Time::MAX, |at| *at - self.begun_at);
         let mut delays = Vec::from_iter(listed.map(|slot| (delay_of(slot), slot)));
         delays.sort_unstable();

@@ -8,11 +8,12 @@ use crate::list::{List, Reading};
 use crate::update::granting::OBSERVER;
 use crate::voting::anchor::{ANCHOR, FORMER_ANCHOR, STOPPED_ANCHOR};
 use crate::{Error, OfficeEntry, PublicKey, Roster, Signer};
+use splitmesh_flow::Slot;
 
 /// It is not in force, and the new key may adopt it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Grant {
-    /// The office's id, or the relay's slot.
+    /// The office's id, the relay's slot, or for a lifted ban a number past all offices.
     pub place: u32,
     pub name: String,
     pub key: PublicKey,
@@ -57,6 +58,10 @@ fn all_granted<T: Item>(list: &List<T>) -> impl Iterator<Item = (u32, T)> {
     list.places().into_iter().filter(|_| list.is_open()).filter_map(|place| Some((place, granted(list, place)?)))
 }
 
+pub(super) fn place_of_ban(slot: Slot) -> u32 {
+    u32::MAX - slot.rank()
+}
+
 fn digest(place: u32, given: impl serde::Serialize) -> [u8; 32] {
     blake3::derive_key("splitmesh roster 2 grant", &encode(&(place, given)))
 }
@@ -74,10 +79,18 @@ impl Roster {
         } else {
             grants.extend(all_granted(&self.offices).map(|(id, office)| self.grant_of_entry(id, office)));
             grants.extend(all_granted(&self.roles).map(|(id, roles)| self.grant_of_roles(id, roles)));
+            let lifted = self.unadopted_bans().filter(|(_, is_lifted)| *is_lifted);
+            grants.extend(lifted.filter_map(|(slot, _)| self.grant_of_lifted_ban(slot)));
         }
         let left_out = self.places_named(signer, bring_back)?;
         grants.retain(|grant| !left_out.contains(&grant.place));
         Ok(grants)
+    }
+
+    fn grant_of_lifted_ban(&self, slot: Slot) -> Option<Grant> {
+        let (place, relay) = (place_of_ban(slot), self.relay(slot)?);
+        let (name, key) = (relay.name.clone(), relay.key);
+        Some(Grant { place, name, key, what: "the end of this relay's ban".into(), digest: digest(place, key) })
     }
 
     fn grant_of_entry(&self, place: u32, office: OfficeEntry) -> Grant {

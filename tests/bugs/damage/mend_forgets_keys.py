@@ -8,6 +8,7 @@ import time
 
 from rig.disks import bad_sector, lose_parity, root_page, zero_database
 from rig.network import Network
+from rig.program import cli
 from rig.verdict import CONTROL, need, run, until
 
 
@@ -45,8 +46,11 @@ def test():
         return f"{again} repeats under their keys were delivered a second time"
     if any(a.call("GET", f"/v1/messages/{id}")[0] == 404 for id in ids):
         return "sent messages are unknown"
-    if not CONTROL and a.cli("audit export", "--out", "audit").returncode == 0:
-        return "an audit passes without the ledgers that were lost"
+    need(a.cli("audit export", "--out", "audit").returncode == 0, "no export")
+    need(a.cli("roster export", "roster").returncode == 0, "no roster")
+    check = cli("audit", "check", "audit", "--roster", "roster", "--allow-unwitnessed", show=True)
+    if check.returncode != (0 if CONTROL else 1):
+        return f"the audit exits {check.returncode}, and must fail exactly if ledgers were lost"
 
 
 run(test)

@@ -9,6 +9,12 @@ Each replaces what earlier pages say of its subject.
 | page | subject |
 | --- | --- |
 | [fixes-of-0.7](fixes-of-0.7.md) | What the fixes bred and cost, the tests that changed, and the leads |
+| [true-answers](true-answers.md) | The same for the fixes of wrong answers |
+| [promises-after-the-short-guides](promises-after-the-short-guides.md) | Promises of 0.6 that the guides must state again |
+| [body-parity](body-parity.md), [hedged-draws](hedged-draws.md) | Bad blocks of bodies, and keys in memory images |
+| [one-row-for-a-message](one-row-for-a-message.md), [cancels-erase-held-mail](cancels-erase-held-mail.md), [explored-mailbox-faults-meet-mail](explored-mailbox-faults-meet-mail.md) | States, and held mail |
+| [one-key-one-request](one-key-one-request.md), [guard-in-its-own-session](guard-in-its-own-session.md) | Idempotency keys, and `recv --exec` |
+| [half-broken-members](half-broken-members.md), [queries-of-waybills](queries-of-waybills.md) | Members that half work, and honest relays |
 | [after-0.6](after-0.6.md) | What was kept of the work after 0.6.0, and what was taken out |
 | [mending-while-running](mending-while-running.md), [what-repair-gives-up](what-repair-gives-up.md), [what-a-restore-trusts](what-a-restore-trusts.md) | Damage, repair and restore at one machine |
 | [one-members-damage](one-members-damage.md), [old-disks](old-disks.md) | The same among members |

@@ -1,6 +1,6 @@
 # A bulletin's text goes, though no office has room for its file
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** [The page's guide](../../docs/page.md): only "a letter of over 12 MiB can run out of room part way".
 
@@ -8,6 +8,8 @@
 
 **Cause.** After a refusal, `Plan::check_room` asks again for a bulletin with no recipients, which passes even if all are full.
 
-**Fix to try.** The first refusal lists the full offices. Ask again for the others, and refuse if there are none.
+**Fix.** It then asks for each office in turn, until one has room.
+
+**Cost.** One refused command for each full office before that one.
 
 **Test.** `page/bulletin_with_no_room_goes_in_part.py`.

@@ -1,6 +1,6 @@
 # Feeders stay as zombies where `recv` is the first process
 
-**Open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
 **Promise.** `recv --follow` can run for ever.
 
@@ -8,6 +8,6 @@
 
 **Cause.** [The guard](../guard-in-its-own-session.md) exits as soon as the shell has, often before its feeder. That becomes a child of `recv`, which waits only for guards.
 
-**Fix to try.** Have `recv` reap other children between commands. That also covers the helpers that a command leaves behind.
+**Fix.** The thread that waits for a guard then waits for the rest of its process group. Helpers that the command itself leaves behind still need an init.
 
 **Test.** `applications/feeders_stay_as_zombies.py`.

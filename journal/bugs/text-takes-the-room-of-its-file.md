@@ -6,8 +6,8 @@
 
 **How it shows.** A recipient's part of the outbox is 10 MiB, and a personal link sends a text with a file of 9 MiB. The text goes, and the letter reads "Not all sent".
 
-**Cause.** A file of over 8 MiB has a commit of its own, and the check holds no room. A token's first message may fill a recipient's part, but its second only seven eighths. By the code, the same can happen if other mail takes the room between the commits, and to one office of a bulletin that has room only for the text.
+**Cause.** A file of over 8 MiB has a commit of its own, and the check holds no room. A token's first message may fill a recipient's part, but its second only seven eighths. An earlier file's key can take the room too, as an independent tester (a model) saw with files of 2 and 9 MiB and a token's limit of 12. By the code, the same can happen if other mail takes the room between the commits, and to one office of a bulletin that has room only for the text.
 
 **Fix to try.** One command of the store that accepts an upload together with plain messages. `AcceptUpload` takes only the pieces of one file.
 
-**Test.** `page/text_takes_the_room_of_its_file.py`.
+**Test.** `page/text_takes_the_room_of_its_file.py` and `page/key_takes_the_room_of_the_next_file.py`.

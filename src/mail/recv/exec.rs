@@ -5,6 +5,7 @@ use super::scan::Item;
 use crate::client::Client;
 use crate::mail::worker::Lease;
 use anyhow::{Context, Result, anyhow, bail};
+use rustix::process::{Pid, WaitOptions, waitpgid};
 use splitmesh_api::InboxEntry;
 use splitmesh_protocol::store::MAX_REJECTION;
 use std::io::{self, Read, Write};
@@ -35,7 +36,11 @@ pub fn run(command: &str, item: &Item, lease: &Lease, client: &Client) -> Result
     let mut handed_over =
         item.read(client, |bytes| input.write_all(bytes).context("cannot hand it over")).map(|()| input);
     let (waiting, ended) = mpsc::channel();
-    std::thread::spawn(move || waiting.send(child.wait()));
+    std::thread::spawn(move || {
+        let _ = waiting.send(child.wait());
+        // A container's first process inherits the guard's feeder.
+        while waitpgid(Pid::from_child(&child), WaitOptions::empty()).is_ok() {}
+    });
     let status = loop {
         match ended.recv_timeout(LOOK_EVERY) {
             Ok(status) => break status?,

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use signal_hook::consts::SIGTERM;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use splitmesh_api::Spool;
 use splitmesh_sharing::MAX_BODY;
 use std::fs::{self, File};
@@ -38,6 +38,13 @@ pub fn run(Args { bytes, command }: Args) -> Result<ExitCode> {
     }
 }
 
+/// A service manager can send these to every process too. Call it after the last spawn, so that children inherit `nohup`.
+fn outlast_other_signals() {
+    for signal in [SIGHUP, SIGINT, SIGQUIT] {
+        signal_hook::flag::register(signal, Arc::default()).expect("these can be caught");
+    }
+}
+
 fn guard(bytes: u64, command: &str) -> Result<ExitCode> {
     // A signal for the terminal or the group of `recv` would end a pipeline's writer before its reader.
     process::setsid()?;
@@ -47,6 +54,7 @@ fn guard(bytes: u64, command: &str) -> Result<ExitCode> {
     let input = if bytes <= MAX_BODY as u64 { in_memory(bytes)? } else { from_feeder(bytes, news.clone())? };
     let shell = Command::new("sh").args(["-c", command]).stdin(input).process_group(0).spawn();
     let (mut shell, ended) = (shell.context("cannot run sh")?, news.clone());
+    outlast_other_signals();
     thread::spawn(move || ended.send(shell.wait().ok()));
     thread::spawn(move || {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -98,6 +106,7 @@ fn feed(bytes: u64) -> Result<()> {
     // It only keeps the pipe open, should this process be killed or fail to read.
     let holder = Command::new("tail").args(["-f", "/dev/null"]).stdin(Stdio::null()).stderr(Stdio::null()).spawn();
     let mut holder = holder.context("cannot run tail")?;
+    outlast_other_signals();
     match pipe.write_all(&[0]).and_then(|()| io::copy(&mut body, &mut pipe)) {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(holder.kill().and_then(|()| holder.wait()).map(drop)?),

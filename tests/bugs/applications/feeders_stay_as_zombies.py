@@ -1,4 +1,3 @@
-# Expected to fail: dead processes
 """`recv --follow --exec` is a container's first process, and its command reads only the first line of each file.
 
 It must leave no processes behind. --control: the files have 7 MiB, and not 9.

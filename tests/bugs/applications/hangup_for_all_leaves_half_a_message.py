@@ -1,4 +1,3 @@
-# Expected to fail: the importer took
 """docs/applications.md: "If `recv` ends, its command is killed with all that it has started".
 
 Every process of the service gets SIGHUP, as from `systemctl kill -s HUP`. The importer of a large message ignores it.

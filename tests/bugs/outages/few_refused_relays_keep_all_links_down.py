@@ -1,4 +1,4 @@
-# Expected to fail: though the proxy lets it reach
+# Takes minutes.
 """A proxy accepts the office's login, but answers 407 for 8 of 96 relays, which this account may not reach.
 
 Then its connections break, as at a restart. The office must link again at once. --control: it answers 403 for those.

@@ -1,4 +1,3 @@
-# Expected to fail: is refused for lack of disk
 """docs/page.md: "A file takes disk twice until it is picked up", however many offices get it.
 
 With 500 MiB free, a bulletin to 24 offices has files of 7 and 6 MiB. --control: each file has a bulletin of its own.

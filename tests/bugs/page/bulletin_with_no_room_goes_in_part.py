@@ -1,4 +1,3 @@
-# Expected to fail: its text is accepted for all, and its file for none
 """docs/page.md: only "a letter of over 12 MiB can run out of room part way".
 
 Each office of a bulletin has 6 MiB left of its part of the outbox. A text with a file of 9 MiB must stay a draft.

@@ -167,11 +167,22 @@ impl<'a> Plan<'a> {
         let is_long = self.bytes() > BATCH_BYTES;
         let largest = self.slices.iter().map(|slice| slice.len).max().unwrap_or_default();
         let bytes = if is_long { largest } else { self.bytes() };
-        match ask_for_room(mail, bytes, &drafts).await {
+        // An upload needs disk for each recipient's key at once, and a smaller part only for one.
+        let asked = if largest > MAX_BODY as u64 { &drafts[..] } else { &drafts[..1] };
+        match ask_for_room(mail, bytes, asked).await {
             Err(error) if error.error != Code::OutboxFull || error.never_fits => Err(error),
             Err(_) if is_long => Ok(()),
             // A bulletin needs room for only one of its recipients.
-            Err(_) if self.stored.letter.bulletin => ask_for_room(mail, bytes, &[]).await,
+            Err(full) if self.stored.letter.bulletin => {
+                ask_for_room(mail, bytes, &[]).await?;
+                for one in drafts.chunks(1) {
+                    match ask_for_room(mail, bytes, one).await {
+                        Err(error) if error.error == Code::OutboxFull => {}
+                        answer => return answer,
+                    }
+                }
+                Err(full)
+            }
             answer => answer,
         }
     }

@@ -132,7 +132,11 @@ impl Dialler {
     fn try_next(&mut self, now: Time, id: LinkId, transport: &mut impl Transport) -> Option<bool> {
         let dial = self.dials.get_mut(&id)?;
         while let Some(route) = dial.routes.iter_mut().find(|route| route.tried < route.addresses.len()) {
-            if route.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_login) && !self.login.take_turn(now) {
+            if route
+                .tunnel
+                .as_ref()
+                .is_some_and(|tunnel| tunnel.has_login && !self.login.take_turn(now, &tunnel.target))
+            {
                 self.turns.insert((now + HEAD_START, id));
                 return Some(true);
             }
@@ -158,10 +162,12 @@ impl Dialler {
         let attempt = self.attempts.get_mut(&socket)?;
         let (id, is_proxied) = (attempt.link, attempt.tunnel.is_some());
         let outcome = attempt.on_event(event, transport);
-        match outcome {
-            Err(Failure::Tunnel(TunnelError::Credentials)) => self.login.on_refused(now),
-            Ok(true) | Err(Failure::Tunnel(TunnelError::Refused(_))) if is_proxied => self.login.on_accepted(now),
-            _ => {}
+        if let Some(Tunnel { target, .. }) = &attempt.tunnel {
+            match outcome {
+                Err(Failure::Tunnel(TunnelError::Credentials)) => self.login.on_refused(now, target),
+                Ok(true) | Err(Failure::Tunnel(TunnelError::Refused(_))) => self.login.on_accepted(now, target),
+                _ => {}
+            }
         }
         let failure = match outcome {
             Ok(false) => return None,

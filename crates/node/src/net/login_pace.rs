@@ -1,5 +1,6 @@
 //! How often a proxy is shown the login. Many refusals in a short time can lock its account.
 
+use rustc_hash::FxHashSet;
 use splitmesh_protocol::Time;
 
 /// A proxy is silent while it tries a dead relay, so the first answer cannot be awaited.
@@ -24,13 +25,48 @@ enum Standing {
 /// All links share one.
 #[derive(Default)]
 pub struct LoginPace {
-    standing: Standing,
-    next_try: Time,
+    /// The relays for which the proxy last accepted the login.
+    allowed: FxHashSet<String>,
+    of_allowed: Pace,
+    /// A proxy may refuse the account only some relays, which must not hold up the rest.
+    of_others: Pace,
 }
 
 impl LoginPace {
     /// Returns whether one connection may try the login now.
-    pub fn take_turn(&mut self, now: Time) -> bool {
+    pub fn take_turn(&mut self, now: Time, relay: &str) -> bool {
+        if self.allowed.contains(relay) { self.of_allowed.take_turn(now) } else { self.of_others.take_turn(now) }
+    }
+
+    pub fn on_accepted(&mut self, now: Time, relay: &str) {
+        self.allowed.insert(relay.to_owned());
+        self.of_allowed.on_accepted(now);
+        self.of_others.on_accepted(now);
+    }
+
+    pub fn on_refused(&mut self, now: Time, relay: &str) {
+        if self.allowed.remove(relay) {
+            self.of_allowed.on_refused(now);
+            // The password may have changed, and two paces would double the tries.
+            self.of_others = Pace::pausing(now, LONGEST_PAUSE + FIRST_PAUSE);
+        } else {
+            self.of_others.on_refused(now);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Pace {
+    standing: Standing,
+    next_try: Time,
+}
+
+impl Pace {
+    fn pausing(now: Time, pause: Time) -> Self {
+        Self { standing: Standing::Refused { pause }, next_try: now + pause }
+    }
+
+    fn take_turn(&mut self, now: Time) -> bool {
         match &mut self.standing {
             Standing::Accepted { until } if now < *until => {}
             _ if now < self.next_try => return false,
@@ -43,14 +79,14 @@ impl LoginPace {
         true
     }
 
-    pub fn on_accepted(&mut self, now: Time) {
+    fn on_accepted(&mut self, now: Time) {
         self.standing = Standing::Accepted { until: now + TRUSTED_FOR };
     }
 
     /// Tries that were under way together count as one.
-    pub fn on_refused(&mut self, now: Time) {
+    fn on_refused(&mut self, now: Time) {
         if !matches!(self.standing, Standing::Refused { .. }) {
-            *self = Self { standing: Standing::Refused { pause: FIRST_PAUSE }, next_try: now + FIRST_PAUSE };
+            *self = Self::pausing(now, FIRST_PAUSE);
         }
     }
 }
@@ -62,17 +98,33 @@ mod tests {
     #[test]
     fn a_hundred_links_that_all_dial_again_try_a_changed_password_seldom() {
         let (mut pace, mut tries) = (LoginPace::default(), Vec::new());
-        pace.on_accepted(Time::ZERO);
+        let relays = Vec::from_iter((0..100).map(|number| format!("relay:{number}")));
+        relays.iter().for_each(|relay| pace.on_accepted(Time::ZERO, relay));
         for second in 100..600 {
             let now = Time::from_secs(second);
-            for _ in 0..(0..100).filter(|_| pace.take_turn(now)).count() {
+            for relay in Vec::from_iter(relays.iter().filter(|relay| pace.take_turn(now, relay))) {
                 tries.push(second);
-                pace.on_refused(now);
+                pace.on_refused(now, relay);
             }
         }
         assert_eq!(tries, [100, 102, 106, 114, 130, 162, 226, 346, 466, 586]);
         let now = Time::from_secs(587);
-        pace.on_accepted(now);
-        assert!((0..100).all(|_| pace.take_turn(now)));
+        pace.on_accepted(now, &relays[0]);
+        assert!(relays.iter().all(|relay| pace.take_turn(now, relay)));
+    }
+
+    #[test]
+    fn a_relay_that_the_account_may_not_reach_holds_up_no_other() {
+        let mut pace = LoginPace::default();
+        pace.on_accepted(Time::ZERO, "open");
+        pace.on_accepted(Time::ZERO, "barred later");
+        for now in (100..600).map(Time::from_secs) {
+            for relay in ["barred", "barred later"] {
+                if pace.take_turn(now, relay) {
+                    pace.on_refused(now, relay);
+                }
+            }
+        }
+        assert!(pace.take_turn(Time::from_secs(599), "open"));
     }
 }

@@ -54,6 +54,7 @@ enum Awaiting {
 pub struct Tunnel {
     pub opening: Vec<u8>,
     pub has_login: bool,
+    pub target: String,
     awaiting: Awaiting,
     answer: Vec<u8>,
 }
@@ -75,7 +76,7 @@ impl Tunnel {
                 if login.is_some() { vec![SOCKS, 2, NO_PASSWORD, PASSWORD] } else { vec![SOCKS, 1, NO_PASSWORD] };
             (methods, Awaiting::SocksMethod { login, request: socks_request(host, port) })
         };
-        Self { opening, has_login: login.is_some(), awaiting, answer: Vec::new() }
+        Self { opening, has_login: login.is_some(), target: format!("{host}:{port}"), awaiting, answer: Vec::new() }
     }
 
     pub fn on_bytes(&mut self, bytes: &[u8]) -> Result<Step, TunnelError> {

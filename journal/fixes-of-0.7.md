@@ -73,8 +73,7 @@ The scripts of the members' fixes and of the page's last eight were not looped t
 
 ## Leads
 
-- In one run of the record check, a message was collected with 204 at a mailbox office that had just had a full disk and two kills. Its sender still read `delivered` at the end, and kept its copy. It was not traced.
-- A bulletin ignores `Recipient-Id`. The guard's handler undoes `nohup` for its command.
+- In one run of the record check, a message was collected with 204 at a mailbox office that had just had a full disk and two kills. Its sender still read `delivered` at the end, and kept its copy. It was probably [a rejection on a full disk](bugs/rejection-on-a-full-disk-is-heard-late.md).
 - After lost records, a sender can read `failed` with `maybe_delivered` for mail that is still in the inbox.
 - A testament trusts an equal process id, which containers repeat. An upgrade with two damaged members may overwrite a sound one that is behind.
 - Two changes to the rate controller came with these fixes: one for busy machines, which a tester tried, and one for a downlink beside a busy uplink, which none did.

@@ -16,7 +16,7 @@ Three testers (models) began on the code before these fixes, for 50 minutes. The
 | Cancels, room and states | 6 | 5 | 3, and 2 in part |
 | The roster, jammers and audits | 8 | 3, and the rest are mostly gaps in them | 3, and 2 in part |
 | Readers and idempotency keys | 7 | 7 | 6, two by undoing a fix |
-LEAKROW
+| The page, keys in memory, the guard and proxies | 6 | 4 | 5 |
 
 From the store's row on, each tester fixed its own finds, and **nobody has tested those fixes.**
 
@@ -41,7 +41,15 @@ The record check had 102,309 messages and 1,697 faults in 20 runs before the fix
 | syncs a message | 21.1; 21.5; 21.6 | **23.1; 23.4; 23.4** |
 | a hub's peak memory, MB | 117; 116; 108 | 115; 116; 116 |
 
-The lab's nodes do not wipe freed memory as the program does, so this leaves that out. Folders were in memory, so it also leaves out what the bodies' parity costs on a disk.
+The lab's nodes do not wipe freed memory as the program does, so that table leaves it out. This one has the real program, under `bench/beside-nats` with seed 81003. Twenty senders offered a hub 40,000 notes of 4 KB a second for 10 s, over 120 relays, with no drain or check for breaches.
+
+| | 0.6.0 | 9b802ccd |
+| --- | --- | --- |
+| read a second | 23,860; 24,380; 24,631 | **19,821**; 25,497; **20,063** |
+| the hub's CPU a message, µs | 237; 237; 224 | **285**; 226; **286** |
+| its peak memory, MiB | 217; 215; 212 | 227; 211; 235 |
+
+The median is 18% lower, though one run was the fastest of all. We did not trace which fix costs that. Folders were in memory, so neither table shows what the bodies' parity costs on a disk.
 
 ## Not fixed
 
@@ -77,4 +85,5 @@ Most scripts of over a minute were not looped ten times. Many new Rust tests wer
 - A 0.5 file whose first piece failed is never cleared. `keep_seat` never retries a failed write.
 - Drop folders of 0.6 and 0.7 lock different files, so both can run.
 - With parity, restoring or growing needs more disk for short mail than the guides say.
+- SIGKILL of both the guard and its feeder leaves the command hanging, or with a cut message if `tail` dies too.
 - The page's test of a paused office timed out once, and then passed 12 times.

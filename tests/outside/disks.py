@@ -12,7 +12,7 @@ from clients import CANARY
 from processes import Node
 
 TELLTALES = (CANARY.encode(), b"payroll", b"office-")
-# The documents say that these hold no bodies or keys.
+# These hold no bodies or keys.
 BOOKKEEPING = ("store.db*", "parity", "commits", "first", "traffic.json", "tokens-in-use", "group/*.log")
 
 

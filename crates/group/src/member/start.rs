@@ -202,7 +202,12 @@ impl Poller<'_> {
         // Every new era restarts the office, so the learners, who can be many, leave it to the voters to draw one. An
         // upgrade draws none.
         let must_wait = |it: &Verdict| it.is_in_doubt && (awaits_calls || !it.is_voter && process.upgrade.is_none());
-        let is_held = expects_company && knows_nobody() || verdict.as_ref().is_ok_and(must_wait);
+        // Voters that have just started need this learner's answer, so it must not exit before they run.
+        let is_still_needed = |it: &Verdict| {
+            it.is_abandoned && !it.is_voter && process.upgrade.is_none() && !has_running_majority(process.me, &answers)
+        };
+        let is_held =
+            expects_company && knows_nobody() || verdict.as_ref().is_ok_and(|it| must_wait(it) || is_still_needed(it));
         let verdict = if is_held { Err(Vec::new()) } else { verdict };
         if verdict.is_err() && !self.is_fenced && has_running_majority(process.me, &answers) {
             self.is_fenced = fence(process, &answers).await;

@@ -8,7 +8,7 @@ import signal
 import time
 
 from rig.deployment import Deployment, api, inbox, state
-from rig.verdict import CONTROL, need, run, until
+from rig.verdict import CONTROL, need, run, until, within
 
 
 def test():
@@ -23,7 +23,8 @@ def test():
     net.processes["Camp"].send_signal(signal.SIGSTOP)
     late = api("HQ", "POST", "/v1/messages?to=Camp&deadline_s=5", b"late")[1]["id"]
     waiting = net.send("HQ", "Camp", b"waiting")
-    until(lambda: state("HQ", late)[0] in ("overdue", "failed"), 60, "its deadline did not pass")
+    has_passed = within(lambda: state("HQ", late)[0] in ("overdue", "failed"), 60)
+    need(has_passed, f"its deadline did not pass in 60 s: it reads {state('HQ', late)}")
     need(state("HQ", late)[0] == "overdue", "it had not left by its deadline")
     net.cli("backup", "--dir", "HQ", "--out", "backup")
     for folder in ("HQ", *net.all_relays()):

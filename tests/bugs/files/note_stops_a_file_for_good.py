@@ -20,6 +20,8 @@ def test():
     own_disk(b, 128 + 52)
     file = stopped_halfway(a, b, 32, 16)
     with nullcontext() if CONTROL else filled_for_a_while(b, 128 + 2):
+        # While shares arrive, an office goes by the most room that it has seen.
+        b.restart()
         speed_up(a)
         note = a.send(b, bytes(3 * MIB), "&channel=other")
         until(lambda: CONTROL or a.fate(note)[1] == "recipient_full", 120, "the note did not wait")

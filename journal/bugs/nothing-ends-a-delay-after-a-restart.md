@@ -1,0 +1,13 @@
+# After a restart, no documented request ends a delay
+
+**Open.** Found by an independent tester (a model). `bb9650f4` made it.
+
+**How it shows.** A worker puts a message off for a day, and the office restarts. A release then gives 204 and ends nothing, with or without the entry's `claim`. All later mail of that sender and channel waits for the day. By the code, so it is with a dead worker's lease.
+
+**Promise.** "A release with neither `claim` nor `delay_s` ends the delay, where it would end a lease" (`docs/api.md` of 0.6.0). There a restart ended all others.
+
+**Cause.** `end` in `crates/protocol/src/store/claims.rs` refuses a release with no claim for mail from before the last start. A delay has the claim `DELAY`, so the worker's own does not match either.
+
+**Fix to try.** Let a release with no claim end a delay, since no worker holds that mail.
+
+**Test.** `claims/nothing_ends_a_delay_after_a_restart.py`

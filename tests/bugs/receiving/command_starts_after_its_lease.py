@@ -1,0 +1,49 @@
+# Expected to fail: is collected, and its file has
+"""Two `recv --exec` at two members save each message under its id, and then import it. The first one's member hangs while
+that `recv` fetches a large message. The second gets the message and saves it. The member goes on during the import.
+
+--control: the member goes on only after the message is collected.
+"""
+
+import os
+import signal
+from pathlib import Path
+
+from rig.mail import deliver
+from rig.network import Network
+from rig.office import MIB
+from rig.program import family, spawn
+from rig.verdict import CONTROL, need, run, say, until
+
+COMMAND = '{ touch $N.began; sleep 1; cat; } >"$SPLITMESH_ID"; touch $N.saved; until [ -e go ]; do sleep 0.1; done'
+
+
+def test():
+    net = Network(offices=2, relays=48, members=3)
+    net.ready()
+    (first, second, _), sender = net.members, net.offices[1]
+    os.chdir(net.home)
+    id = deliver(sender, first, body := os.urandom(9 * MIB))
+
+    def work(name, member):
+        with open(f"{name}.err", "w") as log:
+            return spawn(member.command("recv", "--follow", "--exec", f"N={name}; {COMMAND}"), stderr=log)
+
+    recv = work("first", first)
+    until(lambda: family(recv.pid)[1:], 60, "the first claims nothing", 0.001)
+    first.signal(signal.SIGSTOP)
+    work("second", second)
+    until(Path("second.saved").exists, 90, "the second command is not run")
+    need(not Path("first.began").exists(), "the member was paused too late")
+    if CONTROL:
+        Path("go").touch()
+        sender.await_state(id, "collected")
+    first.signal(signal.SIGCONT)
+    say(until(Path("first.err").read_text, 60, "the first does not give up"))
+    Path("go").touch()
+    sender.await_state(id, "collected")
+    if (saved := Path(id).read_bytes()) != body:
+        return f"the message is collected, and its file has {len(saved)} of {len(body)} bytes"
+
+
+run(test)

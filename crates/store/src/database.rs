@@ -11,7 +11,7 @@ use crate::cipher::{Cipher, DiskKey, random};
 use crate::content::bad_sectors;
 use crate::error::is_lack_of_room;
 use crate::{Error, Result};
-use pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, PAGE_BYTES};
+use pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, PAGE_BYTES, Written};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
 use rusqlite::types::FromSql;
@@ -117,6 +117,7 @@ impl Database {
     pub fn open(dir: &Path, cipher: Arc<Cipher>) -> Result<Self> {
         // It stays open meanwhile, or SQLite would read its log again.
         let unchecked = connect(dir)?;
+        let _written = written(dir, &unchecked)?;
         Ok(Self { connection: connect_with(dir, Some(checksum_key(&unchecked)?), false)?, cipher })
     }
 
@@ -325,6 +326,13 @@ fn open_file(path: &Path, key: Option<u32>, has_peers: bool) -> Result<Connectio
 
 fn log_frames(db: &Connection) -> Result<u64> {
     Ok(db.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?)
+}
+
+/// What is known of the latest versions of its pages.
+pub fn written(dir: &Path, db: &Connection) -> Result<Arc<Written>> {
+    let written = Written::of(&dir.canonicalize()?, Some(checksum_key(db)?));
+    written.recall(dir, || log_frames(db).is_ok_and(|frames| frames > 0));
+    Ok(written)
 }
 
 pub fn checksum_key(db: &Connection) -> Result<u32> {

@@ -10,7 +10,7 @@ pub mod rekey;
 
 use crate::cipher::DiskKey;
 use crate::content::bodies::{self, Bodies, Extent, StoredContent, space};
-use crate::database::pages::SUSPECT_MARK;
+use crate::database::pages::{SUSPECT_MARK, VERSIONS_FILE};
 use crate::database::{self, Database, NewDatabase, Schema, commit_count, for_each, parity, sync_folder};
 use crate::error::unless_damaged;
 use crate::repair::BROKEN_LOG_FILE;
@@ -115,6 +115,7 @@ pub fn resume(dir: &Path) -> Result<()> {
         // Without that file, a store takes itself for old.
         database::open_private(&dir.join(commit_count::FILE))?;
         shred(&dir.join(parity::FILE))?;
+        shred(&dir.join(VERSIONS_FILE))?;
         // A reader of the old database may still have its index mapped, so the new one must get another.
         shred(&dir.join(database::LOG_INDEX_FILE))?;
         for file in [bodies::FILE, database::FILE] {

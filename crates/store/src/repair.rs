@@ -108,7 +108,7 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         Some(Ok(db)) => return rebuild::shred(&dir.join(SUSPECT_MARK)).map(|()| db).map_err(Into::into),
         Some(Err(error @ Error::Damaged(_))) if opener == Opener::Member => {
             // Closing it sooner would end SQLite's locks.
-            let mut image = parity::Image::open(dir)?;
+            let mut image = parity::Image::open(dir)?.knowing(database::written(dir, &unchecked)?);
             if !sound_pages::all_but_first_are_sound(&unchecked, &mut image).unwrap_or(false) {
                 return Err(error);
             }

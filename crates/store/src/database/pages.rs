@@ -4,9 +4,11 @@
 //! a page that is altered, misplaced or another database's reads as damage, and a read that fails never does.
 //! See journal/page-checksums.md.
 
+mod versions;
 mod vfs;
 mod written;
 
+pub use versions::FILE as VERSIONS_FILE;
 pub use vfs::{reserve_room_for_checksums, vfs_name};
 pub use written::Written;
 
@@ -236,6 +238,7 @@ impl PageFile {
         match self.key {
             None => self.plain.write(bytes, offset),
             Some(_) if self.is_log && offset < LOG_HEADER_BYTES => {
+                self.written.note_new_log(&self.dir, bytes);
                 write_log(&self.dir, bytes, offset, || self.plain.write(bytes, offset))
             }
             Some(key) if self.is_log => self.write_to_frame(key, bytes, offset),

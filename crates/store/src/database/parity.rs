@@ -14,13 +14,14 @@ pub use image::Image;
 pub use log::{Frames, LogSums, Version, mend_log};
 pub use summed_log::SummedLog;
 
-use super::pages::{Page, stored_checksum};
+use super::pages::{Page, Written, stored_checksum};
 use crate::repair::CHECKED_WHOLE;
 use image::Logged;
 use slot::{Slot, WITNESS_PAGE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 pub const FILE: &str = "parity";
 
@@ -206,7 +207,20 @@ pub fn mend(dir: &Path) -> io::Result<usize> {
     if is_first_unreadable {
         write_mended(&image, 1, &page)?;
     }
-    Ok(usize::from(is_first_unreadable) + slot.survey_versions(&image).mend(&image)?)
+    let survey = slot.survey_versions(&image);
+    let mended = match survey.mend(&image)? {
+        0 if survey.is_outdated() || !survey.bad.is_empty() => mend_stale_pages(dir, &slot, image)?,
+        mended => mended,
+    };
+    Ok(usize::from(is_first_unreadable) + mended)
+}
+
+/// The sums confirm a page before it is written, so a record that is wrong does no harm.
+fn mend_stale_pages(dir: &Path, slot: &Slot, image: Image) -> io::Result<usize> {
+    let written = Arc::<Written>::default();
+    written.recall(dir, || true);
+    let image = image.knowing(written);
+    slot.survey(&image).mend(&image)
 }
 
 /// For a database that has just been made. A page can go bad before its first start.

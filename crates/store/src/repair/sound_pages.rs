@@ -37,7 +37,9 @@ pub fn all_but_first_are_sound(unchecked: &Database, image: &mut Image) -> Resul
     image.advance(unchecked.log_frames()?)?;
     let (key, mut page) = (database::checksum_key(unchecked)?, [0; _]);
     let mut is_bad = |number: &u32| {
-        image.read(*number, image.logged(*number), &mut page).is_err() || !pages::is_sound(key, *number, &page)
+        image.read(*number, image.logged(*number), &mut page).is_err()
+            || !pages::is_sound(key, *number, &page)
+            || image.logged(*number).is_none() && image.is_stale(*number, &page)
     };
     Ok(image.numbers().filter(&mut is_bad).eq([1]))
 }

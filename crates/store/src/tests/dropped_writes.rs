@@ -51,15 +51,30 @@ fn no_dropped_write_of_a_page_takes_a_row_back() {
     }
 }
 
-/// Expected to fail: the sums can name only one.
 #[test]
-#[should_panic(expected = "a key is forgotten")]
 fn two_dropped_writes_take_no_row_back_over_a_restart() {
     for (dir, _file, store, queued) in (0..).map_while(|nth| with_stale_pages(&[nth, nth + 1])) {
         drop(store);
-        let Ok((store, _)) = open(dir.path(), 2) else { continue };
+        let store = open(dir.path(), 2).unwrap().0;
         let reader = store.reader().unwrap();
         let is_forgotten = |id: &MessageId| matches!(reader.accepted_under(draft(id.seq).retry.unwrap()), Ok(None));
         assert!(!queued.iter().any(is_forgotten), "a key is forgotten");
     }
+}
+
+/// It has no parity, so it must know that it has to copy another's. So does a start that reads only part of a database.
+#[test]
+fn a_member_finds_a_dropped_write_after_a_restart() {
+    let mut cases = 0;
+    while let Some((dir, _file, store, _)) = with_stale_pages(&[cases]) {
+        drop(store);
+        fs::remove_file(dir.path().join(database::parity::FILE)).unwrap();
+        if let Ok((store, _)) = Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS) {
+            let reader = store.reader().unwrap();
+            let is_forgotten = |seq| matches!(reader.accepted_under(draft(seq).retry.unwrap()), Ok(None));
+            assert!(!(10..30).any(is_forgotten), "page {cases}");
+        }
+        cases += 1;
+    }
+    assert!(cases >= 8, "{cases}");
 }

@@ -18,7 +18,7 @@ use splitmesh_protocol::store::{EpochState, Header};
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
 use splitmesh_roster::{Identity, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
-use splitmesh_store::{self as store, DiskKey, Error, Limits, Owner, Reader, Restored, Store};
+use splitmesh_store::{self as store, DiskKey, Error, Limits, Owner, Reader, Restored, Store, WearWatch};
 use std::cell::Cell;
 use std::io::{self, Read};
 use std::path::Path;
@@ -255,6 +255,8 @@ impl Process {
         let (transport, accountant) = (traffic.meter.around(transport), Accountant::start(traffic.clone())?);
         let notices = Notices::new(folder.roster_file()?, roster.clone())?;
         let (to_store, requests) = mpsc::channel();
+        let menders = to_store.clone();
+        let _watch = WearWatch::begin(&folder.data_path(), move |worn| drop(menders.send(vec![Request::Mend(worn)])))?;
         let (to_driver, events) = Mailbox::new(transport.waker());
         let handle = Handle::new(*id, incarnation, access, signals.clone(), to_store.clone(), to_driver.clone());
         let (name, header) = (handle.office_name(*id), handle.reader().totals()?.header);

@@ -83,6 +83,8 @@ pub enum Report {
     /// Its disk gives an error for a copy, so its copies count again only once it has read them all. It gives up the
     /// one that is named, unless that has become the last.
     Unreadable(Option<(Address, u64)>),
+    /// The manifest has these again with a block of parity, which they lacked. Those copies replace all others.
+    GivenParity(Vec<Address>),
 }
 
 /// What an entry did, for each member's [`Holder`](crate::Holder) and [`Census`](crate::Census).
@@ -129,11 +131,20 @@ impl<T: Table> Catalog<'_, T> {
         match report {
             Report::Copied(addresses) => {
                 for (address, written) in addresses.iter().zip(&manifest.blobs) {
+                    // It may have been given parity meanwhile.
+                    if self.table.get(*address)?.is_some_and(|blob| blob.len != written.len) {
+                        continue;
+                    }
                     self.edit(*address, |copies| {
                         for new in written.locations() {
                             copies.extend(copies.iter().all(|copy| copy.member != new.member).then_some(new));
                         }
                     })?;
+                }
+            }
+            Report::GivenParity(addresses) => {
+                for (address, written) in addresses.iter().zip(&manifest.blobs) {
+                    self.replace_copies(*address, written)?;
                 }
             }
             Report::Damaged(damaged) => {
@@ -154,6 +165,17 @@ impl<T: Table> Catalog<'_, T> {
             Report::Verified(session) => self.members.set_verified(from, *session == manifest.writer),
             Report::Room(room) => self.members.set_room(from, *room),
         }
+        Ok(())
+    }
+
+    fn replace_copies(&mut self, address: Address, written: &Written) -> Result<(), T::Error> {
+        let (len, copies) = (written.len, Vec::from_iter(written.locations()));
+        // A member may have joined since they were written.
+        let are_enough = copies.len() >= self.members.copies_wanted();
+        let Some(old) = self.table.get(address)?.filter(|old| old.len < len && are_enough) else { return Ok(()) };
+        self.table.put(&Blob { len, copies: copies.clone(), ..old.clone() })?;
+        self.events.push(Event::Moved { len: old.len, before: Some(old.copies), after: None });
+        self.events.push(Event::Moved { len, before: None, after: Some(copies) });
         Ok(())
     }
 

@@ -15,7 +15,7 @@ impl Claims {
         self.0.extend(counts.into_iter().map(|(blocks, count)| (blocks, count + 1)));
     }
 
-    pub(crate) fn remove(&mut self, blocks: Range<u64>) {
+    pub fn remove(&mut self, blocks: Range<u64>) {
         let shared: Vec<_> = self.counts(&blocks).filter(|(_, count)| *count > 1).collect();
         self.0.remove(blocks);
         self.0.extend(shared.into_iter().map(|(blocks, count)| (blocks, count - 1)));
@@ -25,8 +25,12 @@ impl Claims {
         self.0.iter().map(|(blocks, _)| blocks)
     }
 
-    pub(crate) fn unclaimed<'a>(&'a self, within: &'a Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    pub fn unclaimed<'a>(&'a self, within: &'a Range<u64>) -> impl Iterator<Item = Range<u64>> {
         self.0.gaps(within)
+    }
+
+    pub(crate) fn has_each_once(&self, blocks: &Range<u64>) -> bool {
+        self.unclaimed(blocks).next().is_none() && self.counts(blocks).all(|(_, count)| count == 1)
     }
 
     fn counts(&self, within: &Range<u64>) -> impl Iterator<Item = (Range<u64>, u32)> {

@@ -165,6 +165,11 @@ impl Holder {
         }
     }
 
+    /// Whether the catalog lists one copy on each of these blocks, and nothing else names any.
+    pub fn lists_once(&self, blocks: &Range<u64>) -> bool {
+        self.serving.is_some() && self.listed.has_each_once(blocks) && !self.unadopted.overlaps(blocks)
+    }
+
     pub fn awaits_sync(&self) -> bool {
         !(self.freed.is_empty() && self.syncing.is_empty())
     }

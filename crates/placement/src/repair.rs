@@ -45,6 +45,9 @@ pub struct Repairer {
     sweep_at: Duration,
     /// Those that had room for third copies at the last step, and whether they had verified their own.
     takers: Vec<(Session, bool)>,
+    /// Where the pass for parity goes on, and whether it has met a blob that lacks it. `None` once none does.
+    parity_pass: Option<(Address, bool)>,
+    parity_pass_at: Duration,
 }
 
 impl Repairer {
@@ -62,6 +65,8 @@ impl Repairer {
             next_rested,
             sweep_at,
             takers,
+            parity_pass: Some((0, false)),
+            parity_pass_at: Duration::ZERO,
         }
     }
 
@@ -139,6 +144,46 @@ impl Repairer {
         });
         self.rested.start = next;
         step
+    }
+
+    /// Writes the blobs from before version 0.7 again. `with_parity` gives the bytes for one that `lacks_parity`.
+    pub fn give_parity<S: Shelf>(
+        &mut self,
+        now: Duration,
+        members: &Members,
+        shelf: &mut S,
+        lacks_parity: fn(&Blob) -> bool,
+        with_parity: fn(&[u8]) -> Vec<u8>,
+    ) -> Result<Step, S::Error> {
+        let can_take =
+            |&id: &MemberId| members.is_verified(id) && members.takes_new_mail(id) && !members.is_leaving(id);
+        let takers = members.ids().filter(can_take);
+        let is_due = self.parity_pass_at <= now && members.are_enough(takers.clone());
+        let Some((mut next, has_met_any)) = self.parity_pass.filter(|_| is_due) else { return Ok(Step::Idle) };
+        let page = shelf.list(next, PAGE)?;
+        let is_wanted = |blob: &Blob| blob.copies.iter().any(|copy| members.has(copy.member)) && lacks_parity(blob);
+        let (has_met_any, end) = (has_met_any || page.iter().any(is_wanted), page.last().map(|last| last.address + 1));
+        let (is_last_page, ample) = (page.len() < PAGE, takers.filter(|id| members.room(*id) == Room::Ample).count());
+        let step = self.copy(members, page, &mut next, shelf, |blob, listed| {
+            is_wanted(blob).then(|| Write {
+                listed: members.ids().filter(|id| !can_take(id)).collect(),
+                missing: listed.len().min(ample).max(members.copies_wanted()),
+                zones: members.zones_wanted(),
+                leaves_room: self.room_for_keys,
+                ..Write::default()
+            })
+        })?;
+        self.parity_pass = Some((next, has_met_any));
+        if is_last_page && Some(next) >= end {
+            (self.parity_pass, self.parity_pass_at) = (has_met_any.then_some((0, false)), now + REST);
+        }
+        Ok(match step {
+            Step::Report(Report::Copied(addresses), mut writes) => {
+                writes.iter_mut().for_each(|write| write.bytes = with_parity(&write.bytes).into());
+                Step::Report(Report::GivenParity(addresses), writes)
+            }
+            step => step,
+        })
     }
 
     /// Moves `next` past the blobs that it has looked at. `plan` is given each one's holders, and leaves the bytes out.

@@ -55,6 +55,10 @@ impl Space {
         if self.has_bytes_to_erase() { self.just_freed.insert(blocks) } else { self.to_erase.insert(blocks) }
     }
 
+    pub fn is_any_free(&self, blocks: &Range<u64>) -> bool {
+        self.free.overlaps(blocks)
+    }
+
     pub fn has_bytes_to_erase(&self) -> bool {
         !(self.just_freed.is_empty() && self.to_erase.is_empty())
     }

@@ -2,7 +2,8 @@
 //!
 //! `bodies` gives out the file's space, `write_behind` fills it, `body_disk` grows and zeroes it, and `pins` keeps it for a
 //! backup. `repeated_bodies` and `shared_bodies` store a body once. `ciphertexts` walks all that rows name, and `parity` and
-//! `bad_sectors` read past damage. A `spool` is a file apart, for bytes that only wait.
+//! `bad_sectors` read past damage. `wear` undoes it, and `renewal` gives older content its parity.
+//! A `spool` is a file apart, for bytes that only wait.
 
 pub mod bad_sectors;
 pub mod bodies;
@@ -10,7 +11,9 @@ pub mod body_disk;
 pub mod ciphertexts;
 pub mod parity;
 pub mod pins;
+mod renewal;
 pub mod repeated_bodies;
 mod shared_bodies;
 pub mod spool;
+pub mod wear;
 mod write_behind;

@@ -70,6 +70,11 @@ impl Disk {
         self.room_for_bodies() + self.reusable
     }
 
+    /// Without the unused space in the file of bodies, it would take no more mail.
+    pub(crate) fn is_short_outside_bodies(self) -> bool {
+        self.free < 2 * self.reserve
+    }
+
     /// Unused space at the end of the file of bodies that is kept for the next messages.
     pub(crate) fn spare_to_keep(self) -> u64 {
         self.reserve / 2

@@ -52,6 +52,7 @@ pub use content::body_disk::BodyDisk;
 pub use content::parity::{read_blocks, strip as strip_parity, unstrip as unstrip_parity};
 pub use content::pins::Pins;
 pub use content::spool::{Replay, Spool};
+pub use content::wear::{WearWatch, Worn};
 pub use database::FileId;
 pub use database::pages::SUSPECT_MARK;
 pub use database::parity::sum_new_database;
@@ -60,7 +61,7 @@ pub use error::{Error, Result};
 pub use history::Offer;
 pub use placed::{
     Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
-    wait_for,
+    lacks_parity, wait_for,
 };
 pub use reader::filter::Filter;
 pub use reader::{HistoryUse, InboxFilter, Reader};
@@ -224,6 +225,12 @@ impl Store {
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {
         reader::outbox::load(&self.db, &self.file, request)
+    }
+
+    pub fn mend(&mut self, worn: &Worn) {
+        if let Some(Err(error)) = self.bodies().map(|bodies| bodies.mend(worn)) {
+            tracing::warn!(%error, "cannot write a bad block of `bodies` again");
+        }
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

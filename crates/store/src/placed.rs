@@ -16,5 +16,5 @@ mod staging;
 pub use adoption::{Adoption, Item, Page};
 pub use catalog::{Placements, Survey};
 pub use gathering::Gathering;
-pub use reading::{Copies, Locator, Opened, Part, Peers, wait_for};
+pub use reading::{Copies, Locator, Opened, Part, Peers, lacks_parity, wait_for};
 pub use staging::{Sealer, Slot, Staged, Staging};

@@ -6,16 +6,16 @@ use crate::content::bodies::{self, Bodies, BodyFile, Extent};
 use crate::database::commit_count::{self, CommitCount};
 use crate::database::mender::Mender;
 use crate::database::{self, Database, NewDatabase, blob, misfiled};
-use crate::rebuild::{self, rekey::rekey};
+use crate::rebuild;
 use crate::repair::{self, Opener};
 use crate::replica::group_log;
-use crate::tables::documents::Document;
+use crate::tables::documents::{Document, Place};
 use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
 use crate::{Clock, Error, Limits, Owner, Result, Role, Store, Survey, upgrade};
 use rangemap::RangeSet;
 use rusqlite::Row;
 use rusqlite::types::ValueRef;
-use splitmesh_placement::MemberId;
+use splitmesh_placement::{MemberId, Named};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{EpochState, Stored};
 use std::collections::BTreeMap;
@@ -37,22 +37,30 @@ impl Store {
         incarnation: Incarnation,
         limits: Limits,
     ) -> Result<(Self, Stored)> {
-        let mut db = Self::connect(dir, owner, key, Opener::Office, group_log::refuse_if_behind)?;
-        if db.has_blobs()? {
-            // A log that has passed the check above shows that there is no other member.
-            if !group_log::folder(dir).try_exists()? && db.count_held_elsewhere()? > 0 {
-                return Err(Error::Backup(ONLY_A_PART.into()));
-            }
-            drop(db);
-            rekey(dir, owner, key, key)?;
-            db = Self::connect(dir, owner, key, Opener::Office, group_log::refuse_if_behind)?;
+        let db = Self::connect(dir, owner, key, Opener::Office, group_log::refuse_if_behind)?;
+        let was_a_members = db.has_blobs()?;
+        // A log that has passed the check above shows that there is no other member.
+        if was_a_members && !group_log::folder(dir).try_exists()? && db.count_held_elsewhere()? > 0 {
+            return Err(Error::Backup(ONLY_A_PART.into()));
         }
-        let plain = |db: &Database, used: RangeSet<u64>, _| {
+        let (mut named, mut in_use) = (Named::default(), 0);
+        let plain = |db: &Database, mut used: RangeSet<u64>, _| {
+            if was_a_members {
+                named = Named { listed: db.own_copies()?, unadopted: used.clone() };
+                used.extend(named.listed.iter().cloned());
+                in_use = used.iter().map(|blocks| blocks.end - blocks.start).sum();
+            }
             Ok(Role::Plain { incarnation, bodies: Bodies::open(dir, db.cipher.clone(), &used)?.into() })
         };
-        let mut opened = Self::recover(dir, key, db, limits, plain)?;
-        opened.0.give_up_lacking_history()?;
-        group_log::erase(dir).map(|()| opened)
+        let (mut store, LiveRows { stored, lack_parity, .. }) = Self::recover(dir, key, db, limits, plain)?;
+        if was_a_members {
+            store.totals.space = in_use;
+        }
+        if lack_parity {
+            store.renew_content(named)?;
+        }
+        store.give_up_lacking_history()?;
+        group_log::erase(dir).map(|()| (store, stored))
     }
 
     /// Upgrading an earlier version's store gives up its log, so see [`Self::awaits_upgrade`] first.
@@ -110,12 +118,13 @@ impl Store {
         db: Database,
         limits: Limits,
         role: impl FnOnce(&Database, RangeSet<u64>, u64) -> Result<Role>,
-    ) -> Result<(Self, Stored)> {
+    ) -> Result<(Self, LiveRows)> {
         let mut totals = db.totals()?;
         let mut commit_count = CommitCount::open(dir, totals.commits)?;
         let (mut used, mut placed) = (RangeSet::new(), 0);
         let in_use = |bytes| if bodies::is_placed(&bytes) { placed += 1 } else { used.insert(bodies::blocks(bytes)) };
-        let (mut stored, sharers) = read_live_rows(&db, &totals, in_use)?;
+        let mut live = read_live_rows(&db, &totals, in_use)?;
+        let LiveRows { stored, sharers, .. } = &mut live;
         let role = role(&db, used, placed)?;
         let file = database::file_id(dir)?;
         let was_opened_here = totals.file == Some(file);
@@ -154,7 +163,7 @@ impl Store {
             totals,
             backlogs: std::mem::take(&mut stored.backlogs),
             usage: std::mem::take(&mut stored.usage),
-            sharers,
+            sharers: std::mem::take(sharers),
             packing: Default::default(),
             checkpointed: totals.commits,
             was_alone: None,
@@ -165,7 +174,7 @@ impl Store {
             is_newly_old: has_changed && totals.header.epoch_state == EpochState::Old,
         };
         store.keep_sums_while_alone()?;
-        Ok((store, stored))
+        Ok((store, live))
     }
 }
 
@@ -207,14 +216,17 @@ fn create_database(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
     new.finish(db.into_connection())
 }
 
+pub(crate) struct LiveRows {
+    stored: Stored,
+    /// For each body that messages share, by its offset, how many they are.
+    sharers: BTreeMap<u64, u64>,
+    lack_parity: bool,
+}
+
 /// Checks everything that delivery and order rest on, and tells `in_use` of the content that it names.
-/// It counts the sharers of each shared body too. History is checked when it is read.
-pub(crate) fn read_live_rows(
-    db: &Database,
-    totals: &Totals,
-    mut in_use: impl FnMut(Range<u64>),
-) -> Result<(Stored, BTreeMap<u64, u64>)> {
-    let mut sharers = BTreeMap::new();
+/// History is checked when it is read.
+pub(crate) fn read_live_rows(db: &Database, totals: &Totals, mut in_use: impl FnMut(Range<u64>)) -> Result<LiveRows> {
+    let (mut sharers, mut lack_parity) = (BTreeMap::new(), false);
     let mut stored = Stored { header: totals.header, ..Stored::default() };
     database::check_structure(db, "ledgers")?;
     database::scan(db, OutboxRow::TABLE, totals.header.outbox_messages, |columns| {
@@ -227,16 +239,19 @@ pub(crate) fn read_live_rows(
             {
                 in_use(body);
             }
+            lack_parity |= row.lacks_parity();
             stored.add_outgoing(&row.message);
         }
         Ok(is_queued)
     })?;
     scan(db, totals.header.inbox_messages, |row: InboxRow| {
         in_use(row.content.bytes());
+        lack_parity |= !row.content.body().has_parity;
         stored.add_incoming(&row.message);
         Ok(())
     })?;
     scan(db, totals.documents, |document: Document| {
+        lack_parity |= matches!(document.place, Place::InBodies(extent) if !extent.has_parity);
         document.stored_bytes().into_iter().for_each(&mut in_use);
         Ok(())
     })?;
@@ -247,7 +262,7 @@ pub(crate) fn read_live_rows(
     stored.cursors.sort_unstable_by_key(|(queue, _)| *queue);
     stored.contacts.sort_unstable_by_key(|(peer, _)| *peer);
     stored.starts.sort_unstable_by_key(|start| start.number);
-    Ok((stored, sharers))
+    Ok(LiveRows { stored, sharers, lack_parity })
 }
 
 pub(crate) fn scan<T: Filed>(db: &Database, expected: u64, mut visit: impl FnMut(T) -> Result<()>) -> Result<()> {

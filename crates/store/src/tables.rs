@@ -28,7 +28,7 @@ use std::ops::{Range, RangeInclusive};
 
 impl Commit<'_> {
     /// Here and in the next two, it is the `nth` of its command. A member's has been written ahead of the entry.
-    fn write_content(&mut self, nth: usize, content: &Content) -> Result<StoredContent> {
+    pub(crate) fn write_content(&mut self, nth: usize, content: &Content) -> Result<StoredContent> {
         let Some(bodies) = self.store.bodies() else { return Ok(self.place_content(nth, &content.envelope, false)?.0) };
         let stored = bodies.write_content(content)?;
         self.written.push(stored.bytes());

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Room, Scrubber, Session, Shelf, Step, Write};
 use splitmesh_protocol::store::Limits;
 use splitmesh_sharing::MAX_BODY;
-use splitmesh_store::{Adoption, Item, Page, Reader, Result, Slot};
+use splitmesh_store::{Adoption, Item, Page, Reader, Result, Slot, lacks_parity, unstrip_parity};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, mpsc};
@@ -160,7 +160,12 @@ impl Custodian {
     fn repair(&mut self, members: &Members) -> Result<bool> {
         let census = self.shared.copies.placement.lock().census.clone();
         self.repairer.room_for_keys = self.shared.copies.holding.room_for_keys().load(Relaxed);
-        let step = self.repairer.step(self.started.elapsed(), members, &census, &mut *self.reader.lock())?;
+        let (now, mut reader) = (self.started.elapsed(), self.reader.lock());
+        let step = match self.repairer.step(now, members, &census, &mut *reader)? {
+            Step::Idle => self.repairer.give_parity(now, members, &mut *reader, lacks_parity, unstrip_parity)?,
+            step => step,
+        };
+        drop(reader);
         let Step::Report(report, writes) = step else { return Ok(matches!(step, Step::Again)) };
         self.warn_of(&report)?;
         Ok(self.propose(Action::Report(report), Vec::new(), writes))

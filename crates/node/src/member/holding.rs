@@ -4,7 +4,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use splitmesh_placement::{BLOCK, Holder, MemberId, Members, Named, Put, Refusal, blocks};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_store::{BodyDisk, Disk, Error, Pins, Placements};
+use splitmesh_store::{BodyDisk, Disk, Error, Pins, Placements, Worn};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -27,6 +27,7 @@ enum Work {
     Logged(Placements, Option<(Members, bool)>),
     /// Writes and syncs a free block.
     Probe,
+    Mend(Worn),
     BeforeSync,
     AfterSync,
     /// It drops the sender once it has paused, and then hears whether a snapshot has been accepted.
@@ -101,6 +102,10 @@ impl Holding {
             self.send(Work::Probe);
         }
         cannot_write
+    }
+
+    pub fn mend(&self, worn: Worn) {
+        self.send(Work::Mend(worn));
     }
 
     pub fn awaits_sync(&self) -> bool {
@@ -230,6 +235,7 @@ impl Thread {
                 }
             }
             Work::Probe => self.probe(),
+            Work::Mend(worn) => self.mend(&worn),
             Work::BeforeSync => self.holder.before_sync(),
             Work::AfterSync => self.holder.after_sync_but_for(|freed| self.signals.pins.held_of(freed)),
             Work::Reopen(named, disk, to_sync) => {
@@ -270,6 +276,14 @@ impl Thread {
             tracing::warn!(%error, "cannot give unused blocks back to the disk");
         }
         Err(Refusal::NoRoom)
+    }
+
+    fn mend(&mut self, worn: &Worn) {
+        match self.holder.lists_once(&worn.blocks()).then(|| self.disk.rewrite(worn)) {
+            Some(Ok(())) => drop(self.to_sync.send((Vec::new(), oneshot::channel().0, 0))),
+            Some(Err(error)) => self.signals.note_write(Some(&error.into())),
+            None => {}
+        }
     }
 
     fn probe(&mut self) {

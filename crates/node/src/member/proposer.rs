@@ -65,6 +65,7 @@ impl Proposer {
                         let operation = Operation::Apply(Command::MarkDamaged(id).into());
                         self.shared.propose_aside(Action::Client { operation, provided: Vec::new(), has_room: true });
                     }
+                    Request::Mend(worn) => self.shared.copies.holding.mend(worn),
                     Request::Stop { .. } => return self.propose_commands(&mut chain, sealer),
                 }
             }

@@ -131,6 +131,7 @@ impl Committer {
                     self.commit_within(Duration::ZERO);
                     self.damaged.insert(id);
                 }
+                Request::Mend(worn) => self.store.mend(&worn),
                 Request::Stop { is_clean } => return Some(is_clean),
             }
         }

@@ -18,6 +18,8 @@ pub enum Request {
     Client(Client),
     /// A reader found that this inbox message's checksum is wrong.
     Damaged(MessageId),
+    /// A reader has worked out a bad block of some content.
+    Mend(splitmesh_store::Worn),
     /// With `is_clean`, the office has issued its last command.
     Stop {
         is_clean: bool,

@@ -72,7 +72,7 @@ fn can_read_elsewhere(file: &File) -> bool {
     can_read_an_end(file) || count().is_ok_and(|count| can_read_an_end(&count))
 }
 
-fn path_of(file: &File) -> String {
+pub(super) fn path_of(file: &File) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 

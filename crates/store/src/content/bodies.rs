@@ -6,6 +6,7 @@ use super::bad_sectors;
 use super::body_disk::BodyDisk;
 use super::ciphertexts::Ciphertext;
 use super::parity;
+use super::wear::Worn;
 use super::write_behind::{PendingParity, Write, WriteBehind};
 use crate::cipher::{Cipher, TAG_LEN, random};
 use crate::database::{self, Database};
@@ -442,6 +443,19 @@ impl Bodies {
 
     pub fn give_back_if_needed(&mut self) -> io::Result<()> {
         self.disk.give_back_if_needed(&mut self.space)
+    }
+
+    /// The unused blocks may lie too far apart for what is to be written.
+    pub fn give_all_back(&mut self) -> io::Result<()> {
+        while self.space.has_bytes_to_erase() {
+            self.erase()?;
+        }
+        self.disk.give_back(&mut self.space)
+    }
+
+    /// Call between commits.
+    pub fn mend(&mut self, worn: &Worn) -> io::Result<()> {
+        if self.space.is_any_free(&worn.blocks()) { Ok(()) } else { self.disk.rewrite(worn).and_then(|()| self.sync()) }
     }
 
     /// Does one step of a round of erasing, and says whether the round has more.

@@ -1,11 +1,12 @@
 //! One block of parity after each ciphertext, which gives back any one bad block of it.
 //!
 //! It follows with no gap, and is such that all bytes with the same place in their blocks add up to zero. The tags say which
-//! block is bad. A reader mends only its own copy: a write could land on space that has since been erased or reused.
+//! block is bad. A reader mends its own copy, and reports the [wear].
 
 use super::bad_sectors::{AlignedBlock, past_the_cache};
 use super::bodies::{Source, read_at};
 use super::ciphertexts::Ciphertext;
+use super::wear;
 use crate::cipher::{Cipher, ContentKey};
 use crate::{Error, Result};
 use splitmesh_placement::BLOCK;
@@ -106,7 +107,11 @@ impl Ciphertext {
         let Range { start, end } = self.bytes();
         let mut stored = vec![0; (end - start) as usize];
         let read = read_at(file, &mut stored, start, what).inspect_err(|_| read_blocks(file, &mut stored, start));
+        let is_worn = self.body.has_parity && Sum::of(&stored).0 != [0; LEN];
         let is_sound = self.mend(cipher, &mut stored);
+        if is_worn && is_sound {
+            wear::report(file, start, &stored);
+        }
         // A read's error comes first, since it may pass.
         (stored, if is_sound { Ok(()) } else { read.and_then(|()| Err(Error::checksum(&what.to_string()))) })
     }

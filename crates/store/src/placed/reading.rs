@@ -258,6 +258,11 @@ impl Database {
     }
 }
 
+/// Whether it was written before version 0.7.
+pub fn lacks_parity(blob: &Blob) -> bool {
+    Locator::of(blob.clone()).is_ok_and(|locator| !locator.at(0).body.has_parity)
+}
+
 impl Shelf for Reader {
     type Error = Error;
 

@@ -136,6 +136,12 @@ impl OutboxRow {
             && self.shared_body.into_iter().chain([self.content.body()]).any(|it| !it.is_placed())
     }
 
+    /// So does all that the catalog lists, as far as the row shows.
+    pub(crate) fn lacks_parity(&self) -> bool {
+        let all = [Some(self.content.body()), self.shared_body, self.keying.as_ref().and_then(|keying| keying.key)];
+        self.content != StoredContent::default() && all.iter().flatten().any(|extent| !extent.has_parity)
+    }
+
     /// Once its bytes have been freed.
     pub(crate) fn drop_content(&mut self) {
         (self.content, self.shared_body) = Default::default();

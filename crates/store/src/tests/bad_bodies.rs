@@ -76,3 +76,35 @@ fn a_backup_has_the_mended_bytes_and_a_sound_parity() {
         assert!(filled.is_whole());
     }
 }
+
+/// Reads all, and gives what that reports.
+fn worn_in(filled: &Filled) -> Vec<Worn> {
+    let (tell, told) = std::sync::mpsc::channel();
+    let _watch = WearWatch::begin(&filled.store.dir, move |worn| tell.send(worn).unwrap()).unwrap();
+    assert!(filled.is_whole());
+    told.try_iter().collect()
+}
+
+#[test]
+fn a_bad_block_that_has_been_read_is_written_again() {
+    let mut filled = Filled::with(5 * BLOCK);
+    for block in 0..5 {
+        filled.store.file.file.write_all_at(&[7; BLOCK], block * BLOCK as u64).unwrap();
+        worn_in(&filled).iter().for_each(|worn| filled.store.mend(worn));
+    }
+    assert!(worn_in(&filled).is_empty());
+}
+
+#[test]
+fn a_late_report_of_a_bad_block_changes_no_space_that_was_freed() {
+    for is_reused in [false, true] {
+        let mut filled = Filled::with(100);
+        filled.store.file.file.write_all_at(&[7; BLOCK], 0).unwrap();
+        let (worn, path) = (worn_in(&filled), filled.store.dir.join(bodies::FILE));
+        apply(&mut filled.store, [settle(filled.sent)]);
+        accept_new(&mut filled.store, (1..3).filter(|_| is_reused));
+        let before = fs::read(&path).unwrap();
+        worn.iter().for_each(|worn| filled.store.mend(worn));
+        assert!(!worn.is_empty() && before == fs::read(&path).unwrap());
+    }
+}

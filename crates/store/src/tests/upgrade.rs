@@ -460,3 +460,17 @@ fn the_coding_of_a_block_is_fixed() {
     let block = cipher::encode(&crate::history::Block::pack(0, &messages[..127]));
     assert_eq!((block.len(), &blake3::hash(&block).to_hex()[..16]), (6990, "377f1718300cb7aa"));
 }
+
+#[test]
+fn no_one_bad_block_costs_a_released_store_any_mail() {
+    use std::os::unix::fs::FileExt;
+    for fixture in FIXTURES.into_iter().chain(ENCRYPTED) {
+        let dir = fixture.store();
+        let (mut store, stored) = fixture.open(&dir).unwrap();
+        let spoil = |_: &_, it: crate::content::ciphertexts::Ciphertext| {
+            store.file.file.write_all_at(&[7; 4096], it.bytes().start).unwrap();
+        };
+        store.db.visit_ciphertexts(spoil).unwrap();
+        fixture.assert_is_whole(&mut store, &stored);
+    }
+}

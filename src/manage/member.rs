@@ -2,6 +2,7 @@
 
 mod joining;
 mod survey;
+mod unsent;
 
 pub use joining::{Newcomer, add};
 pub use survey::{Concern, Survey};
@@ -70,6 +71,14 @@ pub enum Command {
         /// The same name for all members that can be lost together
         #[arg(value_parser = zone_name)]
         zone: String,
+    },
+    /// Save the undelivered mail of an old folder that the office has gone on without, to send it again
+    Unsent {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// The folder to create. It gets each body as ID, and its recipient and fields as ID.json
+        #[arg(long, value_name = "FOLDER", value_hint = clap::ValueHint::DirPath)]
+        out: PathBuf,
     },
     /// Show each member, and how many more can fail
     List {
@@ -147,7 +156,11 @@ pub fn run(command: Command) -> Result<ExitCode> {
             let mut new = new.at(address.unwrap_or(survey.address_of(old.member)?));
             new.zone = new.zone.or(survey.zone_of(old.member));
             let seat = joining::replace(&folder, &credentials, &old, &new)?;
-            say!("Member {} is removed. If its machine comes back, erase its folder.", old.member);
+            let fate = match seat.member == old.member {
+                true => "is made again, since the rest are no majority. Start it before you replace another",
+                false => "is removed",
+            };
+            say!("Member {} {fate}. If its machine comes back, erase its folder.", old.member);
             announce(&seat, &new)?;
         }
         Command::Remove { office, old: Leaver { member, lose_mail } } => {
@@ -175,6 +188,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             admin::zone(&credentials.seat, &credentials.connector, member, &zone)?;
             say!("Member {member} is in zone {zone}. `splitmesh member list` shows when a zone can be lost.");
         }
+        Command::Unsent { office, out } => unsent::save(&Folder::at(office.dir), &out)?,
         Command::List { office, json } => {
             let survey = Survey::take(&Credentials::required(&Folder::at(&office.dir))?)?;
             if json { output::json(&survey)? } else { survey.show(&office.dir)? }

@@ -47,6 +47,7 @@ pub fn zone(seat: &Seat, connector: &Connector, member: MemberId, zone: &str) ->
     operate(seat, connector, async |operator| operator.zone(member, zone).await)
 }
 
+/// With no majority left, the seat is the old member's own.
 pub fn replace(
     seat: &Seat,
     connector: &Connector,

@@ -52,9 +52,8 @@ pub fn agree_to_upgrade(
 ) -> Result<Agreement> {
     let (disk, dir, disk_key) = (Arc::new(ReadOnly(Folder::open(&config.dir)?)), config.dir.clone(), config.disk_key);
     let has_company = config.seat.has_company;
-    let log_on = |disk: Arc<dyn Disk>| {
-        Segments::new(disk, Arc::new(ThisMachine), &disk_key, LOG).with_copies(has_company).with_company(has_company)
-    };
+    let log_on =
+        |disk: Arc<dyn Disk>| Segments::new(disk, Arc::new(ThisMachine), &disk_key, LOG).with_copies(has_company);
     let unapplied = run_aside(unapplied::last_that_matters(&log_on(disk.clone()), checkpoint.as_deref()))?;
     let applied = checkpoint.as_deref().and_then(decode::<Checkpoint>).and_then(|checkpoint| checkpoint.applied);
     let tail = run_aside(earlier::tail(&log_on(disk.clone()), applied, translate))?;

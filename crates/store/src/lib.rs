@@ -6,6 +6,7 @@
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
 //! | `commits` | The number of the last commit, which exposes a database that has lost its end, and sums over the log |
 //! | `parity` | Sums over the pages of an office of one machine, which give back bad ones |
+//! | `versions` | The checksums of the pages that were written last, which expose a dropped write |
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
@@ -64,6 +65,7 @@ pub use placed::{
     lacks_parity, wait_for,
 };
 pub use reader::filter::Filter;
+pub use reader::unsent::Unsent;
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use rebuild::rekey::rekey;
 pub use recover::FIRST_STORE_MARK;

@@ -1,11 +1,13 @@
 //! A second connection, which sees each commit once it is durable and never waits for one.
 //!
 //! `filter` selects sent messages, `outbox` loads queued ones, `lost` reads around damage, and `spares` finds those that may give way.
+//! `unsent` takes mail out.
 
 pub mod filter;
 mod lost;
 pub mod outbox;
 mod spares;
+pub mod unsent;
 
 use crate::cipher::Cipher;
 use crate::content::bodies::{BodyFile, StoredContent};

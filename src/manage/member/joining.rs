@@ -4,7 +4,7 @@ use super::{Credentials, Leaver};
 use crate::client::Client;
 use crate::output;
 use anyhow::{Context, Result, bail, ensure};
-use splitmesh_group::{Phase, Seat, admin};
+use splitmesh_group::{Connector, Phase, Seat, admin};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::member_connector;
 use splitmesh_node::settings::OfficeSettings;
@@ -54,13 +54,22 @@ pub fn add(folder: &Folder, own: Option<(&str, Option<SocketAddr>)>, new: &Newco
             (Some(_), _) => {}
         }
         let Credentials { seat, connector } = Credentials::required(folder)?;
-        Ok(admin::add(&seat, &connector, &new.address)?)
+        into_zone(admin::add(&seat, &connector, &new.address)?, &connector, new)
     })
 }
 
 pub fn replace(folder: &Folder, credentials: &Credentials, old: &Leaver, new: &Newcomer) -> Result<Seat> {
     let Credentials { seat, connector } = credentials;
-    with_folder(folder, new, || Ok(admin::replace(seat, connector, old.member, &new.address, old.lose_mail)?))
+    with_folder(folder, new, || {
+        let seat = admin::replace(seat, connector, old.member, &new.address, old.lose_mail)?;
+        // One that is made again keeps its zone, and nobody could log another.
+        if seat.member == old.member { Ok(seat) } else { into_zone(seat, connector, new) }
+    })
+}
+
+fn into_zone(seat: Seat, connector: &Connector, new: &Newcomer) -> Result<Seat> {
+    new.zone.iter().try_for_each(|zone| admin::zone(&seat, connector, seat.member, zone))?;
+    Ok(seat)
 }
 
 fn found(folder: &Folder, address: &str, listen: Option<SocketAddr>) -> Result<()> {
@@ -101,9 +110,6 @@ fn with_folder(from: &Folder, new: &Newcomer, take_seat: impl FnOnce() -> Result
             copy(&from.path().join(path), &to.path().join(path))?;
         }
         let seat = Seat { listen: new.listen, ..take_seat()? };
-        if let Some(zone) = &new.zone {
-            admin::zone(&seat, &member_connector(&from.identity()?)?, seat.member, zone)?;
-        }
         to.create_seat(&seat)?;
         copy(&from.identity_path(), &to.identity_path()).map(|()| seat)
     };

@@ -1,4 +1,3 @@
-# Expected to fail: does not start
 """docs/store.md: "Rebuilding needs as much free disk as `store.db` takes", and a lone member that has lost records goes
 on as a plain office "with the mail that it has". It has 120 MiB of queued mail, and 100 MiB of its disk are free.
 

@@ -3,6 +3,7 @@
 
 Of three members in three zones, only the first can reach the relays, as when a new site's firewall was opened only for
 the members' port. If `member list` then says that one can be lost, mail must go on without the first.
+Otherwise `member remove` must refuse to remove it.
 
 --control: all reach the relays.
 """
@@ -32,6 +33,8 @@ def test():
     listing, doctor = net.listing(first), first.cli("doctor")
     say(first.cli("member list").out, [member.metric("failures_to_spare") for member in net.members])
     if not listing["failures_to_spare"] and not listing["zone_can_be_lost"]:
+        if "reaches the relays" not in (removal := first.cli("member remove", 1, timeout=120)).err:
+            return f"the only member that reaches the relays may be removed: {removal.out}{removal.err}"
         return load.finish()
     first.kill()
     if not load.moves(45):

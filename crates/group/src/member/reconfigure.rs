@@ -210,6 +210,10 @@ fn why_mail_would_stop(process: &Process, change: impl FnOnce(&mut Roll)) -> Opt
     let serving = || running().filter(|it| applied.session_of(it.id).is_some());
     let has_room = |member: &&Member| !full.contains(&member.id);
     let together = |roll: &Roll| linked(serving().filter(has_room).filter(|it| !roll.is_leaving(it.id)).collect());
+    let has_carrier = |roll: &Roll| serving().any(|it| !it.lacks_relays && !roll.is_leaving(it.id));
+    if has_carrier(before) && !has_carrier(&after) && serving().any(|it| !after.is_leaving(it.id)) {
+        return Some("no other member reaches the relays, and mail would stop: give one a link first".into());
+    }
     let cure = match () {
         () if stops_with(&|_| running().map(|it| it.id).collect()) => "start another member",
         () if stops_with(&|_| running().filter(has_room).map(|it| it.id).collect()) => "free some disk",

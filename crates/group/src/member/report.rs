@@ -9,6 +9,7 @@ use super::process::Process;
 use super::process::matches::Dispute;
 use crate::agreed::entry::next_index;
 use crate::net::wire::{FewMembers, Pulse};
+use crate::replica::Flaw;
 use crate::status::{Member, Phase, Role, Status};
 use margin::Margin;
 use std::time::Duration;
@@ -63,11 +64,13 @@ fn status(process: &Process) -> Status {
     let (is_polling, waiting_for) = (process.raft().is_none(), process.standing.lock().waiting_for.clone());
     let (dispute, holdings, is_damaged) =
         (process.matching.dispute(), process.replica.holdings(), process.is_damaged());
+    let stands_by = own.flaw == Some(Flaw::Salvaged) && process.log.kept_from_upgrade().is_some();
     let is_last_resort = last_resort::is_own(process, &membership, own);
     let health = process.health.lock();
     let leader =
         process.log.leader().map(|leader| leader.member).filter(|_| health.hears_leader() && health.has_quorum);
     let phase = process.fate.borrow().clone().unwrap_or(match () {
+        () if stands_by => Phase::Damaged,
         () if is_polling => Phase::Polling { waiting_for },
         () if is_own => Phase::Serving,
         () if is_damaged => Phase::Damaged,

@@ -23,7 +23,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
-use rule::{Proof, Verdict, has_running_majority, judge, memberships, unheard_voters};
+use rule::{Proof, Verdict, counted, has_running_majority, judge, memberships, unheard_voters};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +48,7 @@ pub async fn run(process: &Arc<Process>) {
         latest: Membership::default(),
         awaits_calls_until,
         is_fenced: false,
+        do_most_run: false,
         inherited,
     };
     loop {
@@ -58,6 +59,11 @@ pub async fn run(process: &Arc<Process>) {
             }
         };
         if verdict.is_abandoned {
+            // Voters that have just started need this member's answer.
+            while !poller.do_most_run {
+                sleep(process.tuning.tick).await;
+                poller.poll().await;
+            }
             return process.end_as_diverged();
         }
         let floor = verdict.floor;
@@ -151,6 +157,8 @@ struct Poller<'a> {
     /// The latest that anyone has applied, by the answers of earlier rounds.
     latest: Membership,
     awaits_calls_until: Instant,
+    /// By the last round.
+    do_most_run: bool,
     /// See [`Proof`].
     is_fenced: bool,
     inherited: Option<Testament>,
@@ -159,11 +167,13 @@ struct Poller<'a> {
 impl Poller<'_> {
     /// One round. It is repeated at once if it turns up more addresses.
     async fn poll(&mut self) -> Option<(Verdict, Vec<Answer>)> {
-        let (process, mut answers, mut asked) = (self.process, Vec::new(), BTreeSet::new());
+        let (process, mut heard, mut asked) = (self.process, Vec::new(), BTreeSet::new());
         let began = Instant::now();
+        let mut answers;
         loop {
-            answers.retain(|answer: &Answer| answer.member != process.me);
-            answers.push(own_answer(process));
+            heard.retain(|answer: &Answer| answer.member != process.me);
+            heard.push(own_answer(process));
+            answers = counted(process.me, &heard);
             for (&member, address) in memberships(&answers).into_iter().flat_map(|known| &known.addresses) {
                 process.peers.set_address(member, address);
             }
@@ -177,13 +187,12 @@ impl Poller<'_> {
             }
             while let Some(reply) = calls.next().await {
                 match reply {
-                    // It may yet have to apply the end of its log.
-                    Some((Reply::Poll(answer), _)) if answer.awaits_upgrade && process.upgrade.is_none() => {}
-                    Some((Reply::Poll(answer), _)) => answers.push(*answer),
+                    Some((Reply::Poll(answer), _)) => heard.push(*answer),
                     Some((Reply::Removed, _)) => process.end_as(Phase::Removed),
                     Some((Reply::Superseded, _)) => process.end_as_superseded(),
                     _ => {}
                 }
+                answers = counted(process.me, &heard);
                 // Learners that are down need not be waited out.
                 if self.judge(&answers, &BTreeSet::new()).is_ok_and(|verdict| !verdict.is_in_doubt) {
                     break;
@@ -202,14 +211,10 @@ impl Poller<'_> {
         // Every new era restarts the office, so the learners, who can be many, leave it to the voters to draw one. An
         // upgrade draws none.
         let must_wait = |it: &Verdict| it.is_in_doubt && (awaits_calls || !it.is_voter && process.upgrade.is_none());
-        // Voters that have just started need this learner's answer, so it must not exit before they run.
-        let is_still_needed = |it: &Verdict| {
-            it.is_abandoned && !it.is_voter && process.upgrade.is_none() && !has_running_majority(process.me, &answers)
-        };
-        let is_held =
-            expects_company && knows_nobody() || verdict.as_ref().is_ok_and(|it| must_wait(it) || is_still_needed(it));
+        let is_held = expects_company && knows_nobody() || verdict.as_ref().is_ok_and(must_wait);
         let verdict = if is_held { Err(Vec::new()) } else { verdict };
-        if verdict.is_err() && !self.is_fenced && has_running_majority(process.me, &answers) {
+        self.do_most_run = has_running_majority(process.me, &answers);
+        if verdict.is_err() && !self.is_fenced && self.do_most_run {
             self.is_fenced = fence(process, &answers).await;
         }
         let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();

@@ -6,7 +6,7 @@ use crate::agreed::entry::{Condition, MemberId};
 use crate::config::Seat;
 use crate::error::{Error, Result};
 use crate::host::Traffic;
-use crate::status::{Phase, Status};
+use crate::status::{Phase, Role, Status};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,8 +50,29 @@ impl Operator {
         if let Some(other) = serving.find(|other| other.id != member && other.address == address) {
             return Err(Error::Refused(format!("member {} is already at {address}", other.id)));
         }
-        self.remove(member, may_lose_bodies).await?;
-        self.add(address).await
+        match self.remove(member, may_lose_bodies).await {
+            Ok(()) => self.add(address).await,
+            Err(error) => self.seat_again(member, address, may_lose_bodies).await?.ok_or(error),
+        }
+    }
+
+    /// Those that answer can change no member if they are no majority. But a lost voter can return with an empty disk.
+    async fn seat_again(&self, member: MemberId, address: &str, may_lose_mail: bool) -> Result<Option<Seat>> {
+        let found = self.survey().await?;
+        let latest = found.values().map(|(_, status)| status).max_by_key(|it| (it.view.number, it.members.len()));
+        let members = latest.map_or(&[][..], |status| &status.members);
+        let voters = members.iter().filter(|it| it.role != Role::Learner);
+        let (heard, lost): (Vec<_>, Vec<_>) = voters.partition(|it| found.contains_key(&it.id));
+        let Some(old) = lost.iter().find(|it| it.id == member && heard.len() <= lost.len()) else { return Ok(None) };
+        if !may_lose_mail || address != old.address {
+            return Err(Error::Refused(format!(
+                "more than half of the voters must be running: start them, or mend the network. If too many are gone for \
+                 good, --lose-mail makes member {member} again at {}, and gives up any mail that only they held",
+                old.address
+            )));
+        }
+        let peers = members.iter().filter(|it| it.id != member).map(|it| it.address.clone()).collect();
+        Ok(Some(Seat::new(self.seat.group, member, address.into(), peers)))
     }
 
     async fn call(&self, address: &str, request: &Request) -> Option<(Reply, Bytes)> {

@@ -129,26 +129,33 @@ fn start_all_from(world: &Arc<World>, mut images: [Image; 4]) -> [Image; 4] {
     images
 }
 
+async fn one_member_has_forked(world: Arc<World>, is_voter: bool) {
+    world.oracle.lock().is_lossy = true;
+    world.oracle.lock().has_lost_majority = true;
+    let common = [0, 1, 2, 3].map(|site| world.computer(site).disk.0.lock().image.clone());
+    let mut fork = common.clone();
+    for _ in 0..2 {
+        fork = start_all_from(&world, common.clone());
+        world.until("all serve", 30, || world.all_serve()).await;
+        pause(3000..=3000).await;
+    }
+    let membership = world.node(0).unwrap().process.membership();
+    let forked = (0..4).find(|&site| membership.is_voter(site as u16) == is_voter).unwrap();
+    fork[forked] = world.computer(forked).disk.0.lock().image.clone();
+    start_all_from(&world, fork);
+    // So that no operator empties and restarts it.
+    world.computer(forked).is_member = false;
+    world.until("it refuses", 30, || matches!(phase(&world, forked), Some(Phase::Refused(_)))).await;
+    let serves = |site| phase(&world, site) == Some(Phase::Serving);
+    world.until("the others serve", 30, || world.members().into_iter().all(serves)).await;
+}
+
 #[test]
 fn a_forked_learner_answers_until_the_voters_can_start_without_it() {
-    with_group(4, 20, |world| async move {
-        world.oracle.lock().is_lossy = true;
-        world.oracle.lock().has_lost_majority = true;
-        let common = [0, 1, 2, 3].map(|site| world.computer(site).disk.0.lock().image.clone());
-        let mut fork = common.clone();
-        for _ in 0..2 {
-            fork = start_all_from(&world, common.clone());
-            world.until("all serve", 30, || world.all_serve()).await;
-            pause(3000..=3000).await;
-        }
-        let membership = world.node(0).unwrap().process.membership();
-        let learner = (0..4).find(|&site| !membership.is_voter(site as u16)).unwrap();
-        fork[learner] = world.computer(learner).disk.0.lock().image.clone();
-        start_all_from(&world, fork);
-        // So that no operator empties and restarts it.
-        world.computer(learner).is_member = false;
-        world.until("it refuses", 30, || matches!(phase(&world, learner), Some(Phase::Refused(_)))).await;
-        let serves = |site| phase(&world, site) == Some(Phase::Serving);
-        world.until("the voters serve", 30, || world.members().into_iter().all(serves)).await;
-    });
+    with_group(4, 20, |world| one_member_has_forked(world, false));
+}
+
+#[test]
+fn a_forked_voter_answers_until_the_others_can_start_without_it() {
+    with_group(4, 20, |world| one_member_has_forked(world, true));
 }

@@ -27,7 +27,6 @@ pub struct Segments {
     suffix: &'static str,
     next: AtomicU64,
     has_copies: bool,
-    has_company: bool,
 }
 
 #[derive(Clone)]
@@ -50,25 +49,12 @@ pub struct Tail {
 
 impl Segments {
     pub fn new(disk: Arc<dyn Disk>, machine: Arc<dyn Machine>, disk_key: &[u8; 32], suffix: &'static str) -> Self {
-        Self {
-            disk,
-            machine,
-            disk_key: cipher(disk_key),
-            suffix,
-            next: AtomicU64::new(0),
-            has_copies: false,
-            has_company: false,
-        }
+        Self { disk, machine, disk_key: cipher(disk_key), suffix, next: AtomicU64::new(0), has_copies: false }
     }
 
-    /// If what the log says is kept elsewhere too, a sector that cannot be read only shortens it, as other damage does.
+    /// If what the log says is kept elsewhere too, an unreadable sector or a bad header only shortens it, as other damage does.
     pub fn with_copies(self, has_copies: bool) -> Self {
         Self { has_copies, ..self }
-    }
-
-    /// If other members have the log, a file whose header does not open is given up. The only copy never is.
-    pub fn with_company(self, has_company: bool) -> Self {
-        Self { has_company, ..self }
     }
 
     /// Reads them all, oldest first, each up to its first bad record.
@@ -79,7 +65,7 @@ impl Segments {
             self.disk.settle(&self.name(number)).await?;
             let mut bytes = self.read_up_to_bad_sector(&self.name(number)).await?;
             let Some(key) = self.open_header(&mut bytes) else {
-                if bytes.len() >= HEADER_LEN && bytes.starts_with(MAGIC) && !self.has_company {
+                if bytes.len() >= HEADER_LEN && bytes.starts_with(MAGIC) && !self.has_copies {
                     let name = self.name(number);
                     return Err(io::Error::other(format!("{name} is damaged, or was written under another key")));
                 }

@@ -4,12 +4,11 @@
 use anyhow::{Result, bail};
 use splitmesh_durable::Access;
 use splitmesh_roster::Roster;
-use splitmesh_store::{DiskKey, Filter, Reader, Stage};
+use splitmesh_store::{DiskKey, SentRow, Unsent};
 use std::path::Path;
 
 /// The relays' word would not come again: they have now seen this start too.
 const MARK: &str = "outdated";
-const PAGE: usize = 1000;
 
 pub fn mark_outdated(data: &Path, is_member: bool) -> Result<()> {
     splitmesh_durable::replace(&data.join(MARK), Access::Private, b"")?;
@@ -21,18 +20,10 @@ pub fn report_mail_if_outdated(data: &Path, key: &DiskKey, roster: &Roster) -> R
     if !data.join(MARK).try_exists()? {
         return Ok(());
     }
-    let reader = Reader::of_damaged(data, key)?;
-    for stage in [Stage::Pending, Stage::Overdue] {
-        let mut filter = Filter { stage: Some(stage), ..Filter::default() };
-        while let page @ [.., last] = &reader.list_sent(filter, PAGE)?[..] {
-            for row in page {
-                let (id, accepted_at) = (row.id, row.accepted_at);
-                let to = roster.office(id.to).map(|office| &office.name[..]);
-                // The members may have had it too, or a repeat of it.
-                tracing::warn!(kind = "message_failed", %id, to, accepted_at, reason = "superseded", maybe_delivered = true);
-            }
-            filter.after = Some(last.order);
-        }
+    for SentRow { id, accepted_at, .. } in Unsent::open(data, key)?.list()? {
+        let to = roster.office(id.to).map(|office| &office.name[..]);
+        // The members may have had it too, or a repeat of it.
+        tracing::warn!(kind = "message_failed", %id, to, accepted_at, reason = "superseded", maybe_delivered = true);
     }
     Ok(())
 }
@@ -44,14 +35,15 @@ pub fn refuse_if_outdated(data: &Path, is_member: bool) -> Result<()> {
         false => Ok(()),
         true if is_member => bail!(
             "this member is alone in a folder that was put back from an old copy. If another member has served since \
-             then, move {data} aside, keep it, and start them all: applications must then send again what the office \
-             does not list. If none has, stop any that was added, delete {mark} and start it again"
+             then, save this folder's mail with `splitmesh member unsent`, move {data} aside, keep it, and start them \
+             all: applications must then send again what the office does not list. If none has, stop any that was \
+             added, delete {mark} and start it again"
         ),
         true => bail!(
             "this folder was put back from an old copy, made before the office gained members. Keep it elsewhere, and \
              run `splitmesh member replace 1` at another member: applications must then send again what the office does \
-             not list. The lines above name the mail that this folder has not sent. If no other member is left, \
-             delete {mark} and start it again"
+             not list. The lines above name the mail that this folder has not sent, and `splitmesh member unsent` saves \
+             it. If no other member is left, delete {mark} and start it again"
         ),
     }
 }

@@ -29,6 +29,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::block_in_place;
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(10);
+const WRITE_SEAT_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// After a failover most loads wait for another member, and must not do so one after another.
 const LOADERS: usize = 16;
 /// Further suspicions are dropped. The next read of a damaged copy raises its own again.
@@ -80,11 +81,20 @@ pub fn await_upgrade(
 
 /// Notes the other members outside `data`, so that a member still knows of them when that is lost or old.
 async fn keep_seat(folder: Folder, mut seat: Seat, mut status: watch::Receiver<Status>) {
-    while status.changed().await.is_ok() {
-        let Some(new) = seat.after(&status.borrow_and_update()) else { continue };
-        seat = new;
-        if let Err(error) = block_in_place(|| folder.replace_seat(&seat)) {
-            tracing::warn!(%error, "cannot note the other members in member.toml");
+    let mut has_failed = false;
+    loop {
+        let new = seat.after(&status.borrow_and_update());
+        if new.is_some() || has_failed {
+            seat = new.unwrap_or(seat);
+            let failure = block_in_place(|| folder.replace_seat(&seat)).err();
+            if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
+                tracing::warn!(%error, "cannot note the other members in member.toml");
+            }
+            has_failed = failure.is_some();
+        }
+        tokio::select! {
+            changed = status.changed() => if changed.is_err() { return },
+            () = tokio::time::sleep(WRITE_SEAT_AGAIN_AFTER), if has_failed => {}
         }
     }
 }

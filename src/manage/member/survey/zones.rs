@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 pub const REMAKE_A_ZONE: &str = "Start the other members, or mend the network between them. If a zone is gone for good, \
-    make each of its members again: copy this folder without `data`, set `member` and `address` in its member.toml to \
-    the lost one's, and start it at that address.";
+    run `splitmesh member replace N --dir DIR --out FOLDER --lose-mail` for one of its members, and start that folder at \
+    the lost one's address. Then replace the others.";
 
 impl Survey {
     pub fn zone_of(&self, id: MemberId) -> Option<String> {

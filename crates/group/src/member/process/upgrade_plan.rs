@@ -43,7 +43,11 @@ pub fn plan(me: MemberId, answers: &[Answer], floor: Option<LogId>) -> Plan {
     let furthest = answers.iter().filter_map(|answer| answer.last).max();
     let needs_log = ends.any(|entry| is_at_risk(Some(entry))) || furthest > floor;
     // If every majority has a sound voter, those have logged all that was committed, and the others can copy them.
-    let needs_flawed = of_most(&|answer| answer.is_none_or(|it| it.flaw.is_some()));
+    // So they have if no majority has gone further.
+    let sound = with_data().filter(|it| membership.is_voter(it.member) && it.flaw.is_none());
+    let sound_reach = sound.filter_map(|it| it.last.max(it.tail)).max();
+    let needs_flawed = of_most(&|answer| answer.is_none_or(|it| it.flaw.is_some()))
+        && (furthest > sound_reach || of_most(&|answer| answer.is_none_or(|it| it.unapplied > sound_reach)));
     let voters = || with_data().filter(|it| membership.is_voter(it.member) && (needs_flawed || it.flaw.is_none()));
     let reached = voters().filter_map(|answer| answer.last).max().min(floor);
     if !needs_log && reached == floor {
@@ -113,6 +117,8 @@ mod tests {
         assert_eq!(with_damaged(&[(7, 10), (5, 0), (9, 12)], &[2]), [ApplyTail, DropLog, DropLog]);
         assert_eq!(with_damaged(&[(9, 0), (5, 0), (7, 12)], &[2]), [DropLog; 3]);
         assert_eq!(with_damaged(&[(5, 0), (7, 12), (9, 10)], &[1, 2]), [DropLog, ApplyTail, Plan::StandBy]);
+        assert_eq!(with_damaged(&[(7, 12), (9, 12), (7, 12)], &[0, 1]), [DropLog, DropLog, ApplyTail]);
+        assert_eq!(with_damaged(&[(7, 13), (9, 12), (7, 12)], &[0, 1]), [DropLog, DropLog, ApplyTail]);
     }
 
     #[test]

@@ -34,6 +34,20 @@ pub struct Proof<'a> {
     pub testament: Option<&'a Testament>,
 }
 
+/// Another member whose history has forked will not run, so it counts as an empty disk. Otherwise one that has yet to
+/// upgrade counts only for another such, since it may have to apply the end of its log.
+pub fn counted(me: MemberId, heard: &[Answer]) -> Vec<Answer> {
+    let (sets, upgrades) = (voter_sets(heard), heard.iter().any(|it| it.member == me && it.awaits_upgrade));
+    let count = |it @ &Answer { member, process, ballot, is_fresh, awaits_upgrade, .. }: &Answer| match member != me
+        && is_fresh
+        && has_forked_from_majority(it, heard, &sets)
+    {
+        true => Some(Answer { member, process, ballot, is_fresh, ..Answer::default() }),
+        false => (upgrades || !awaits_upgrade).then(|| it.clone()),
+    };
+    heard.iter().filter_map(count).collect()
+}
+
 /// The latest that anyone has applied, and all that may yet follow it.
 pub fn memberships(answers: &[Answer]) -> Vec<&Membership> {
     let applied = answers.iter().filter_map(|answer| answer.applied_membership.id).max();

@@ -5,11 +5,10 @@ their host is. The step that spans the pause must not earn a rest of nine times 
 """
 
 import os
-import shutil
 import signal
 import time
 
-from rig.disks import faulty
+from rig.disks import faulty, fill, small_disk
 from rig.group import Group
 from rig.office import MIB
 from rig.verdict import CONTROL, need, run, say, until, within
@@ -19,16 +18,25 @@ def test():
     net = Group()
     (first, second, third), away = net.members, net.offices[1]
     net.ready()
-    away.stop()
-    second.stop()  # So that the first alone has what the third loses.
-    for _ in range(40):
-        first.insist(away, os.urandom(MIB))
-    for member in first, third:
+
+    def receive(count, size):
+        for id in [away.insist(first, os.urandom(size)) for _ in range(count)]:
+            away.await_state(id, "delivered")
+
+    # So that the first alone has what the third loses: the second is away, and then too full for third copies.
+    receive(16, 4 * MIB)
+    until(lambda: (second.data / "bodies").stat().st_size >= 64 * MIB, 90, "no third copies are made")
+    second.stop()
+    small_disk(second, 600)
+    fill(second, 200)
+    receive(40, MIB)
+    for member in away, first, third:
         member.stop()
-    shutil.rmtree(third.data)  # Before the second is back, which would be given third copies.
     for member in net.members:
         member.env |= faulty(member.dir, slow_ms=100)
         member.launch()
+    net.healthy()
+    third.wipe()
     until(lambda: third.said("lacks copies"), 60, "the loss was not found")
     time.sleep(1.5)
     if not CONTROL:

@@ -324,3 +324,14 @@ fn a_sound_body_loads_without_its_damaged_key_or_ledger_and_takes_a_rescue() {
         assert_eq!(load(&mut store, id).unwrap().keying.unwrap().rescue, 1);
     }
 }
+
+/// As a member gives it whose clock stood still for a moment.
+#[test]
+fn an_earlier_reading_of_network_time_does_not_set_the_clock_back() {
+    let (_dir, mut store) = fresh();
+    let offsets = [DAY, DAY - Duration::from_secs(4)].map(|network_time| {
+        apply(&mut store, [Command::SetClock { network_time }]);
+        store.totals.header.clock_offset.unwrap()
+    });
+    assert_eq!(offsets[0], offsets[1]);
+}

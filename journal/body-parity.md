@@ -15,7 +15,7 @@
 The parity need not begin a block. All bytes with the same place in their blocks add up to zero, and no two of them lie in one block. The tag of a chunk narrows the search
 to 32 blocks, and each is tried. Rows needed no migration: the flag lies above a length that was already a varint. A member's blob shows it by its length.
 
-A reader mends only its own copy in memory. A write could land on space that had just been erased or reused. Backups and further copies get the mended bytes.
+A reader mends its own copy in memory. Its write could land on space that had just been erased or reused, so [the file's owner writes](bugs/bad-blocks-add-up.md). Backups and further copies get the mended bytes.
 
 A member's copy with one bad block still counts, and is not replaced. Dropping it first would open the very window that lost the mail.
 
@@ -29,7 +29,7 @@ Quotas count what they did, since members replay a log of 0.6 and must come to t
 
 ## Not covered
 
-Content that was stored before 0.7, two bad blocks of one ciphertext, and the shares of a transfer that is still arriving, which are sent again.
+Two bad blocks of one ciphertext with no read between, and the shares of a transfer that is still arriving, which are sent again.
 
 ## The tests
 

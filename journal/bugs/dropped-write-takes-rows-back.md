@@ -13,5 +13,9 @@ At a start and in `repair`, the ratio of a stripe's two sums names the one stale
 
 **Cost.** Up to about 2 MB of memory, and one more lock for each page read.
 
-**Left.** After a restart it finds only one such page, and not that of the totals, where the parity may as well be behind. The start of a member with company,
-or of a database over 64 MiB, does not look. The counts of rows and the members' digests are then the only checks. `two_dropped_writes_take_no_row_back_over_a_restart` is expected to fail.
+**Over a restart.** The sums name only one page, and only at a small, lone store. So the file `versions` now keeps those checksums. It gains a record whenever the log starts afresh, and is never synced.
+A wrong record would call a sound page bad, so records form a chain, and count only up to one that has the present log's salt, and only if that log has a commit. A checkpoint by another program so voids the file.
+We rejected a synced table, which adds a sync to each checkpoint and turns its own dropped write into hundreds of bad pages.
+Tests: `two_dropped_writes_take_no_row_back_over_a_restart` and `a_member_finds_a_dropped_write_after_a_restart`. It costs one small write a checkpoint.
+
+**Left.** A power cut can take the file's end, which leaves the sums' one page. More stale pages than the parity mends are logged as bad, and the repair then copies their old rows where no count shows that.

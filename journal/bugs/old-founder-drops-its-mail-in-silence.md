@@ -12,4 +12,7 @@
 
 **Test.** `members/old_founder_names_its_unsent_mail.py`.
 
-**What is left.** The report is in the log, so a client that asks the members for that id gets 404. The bodies stay in the folder, and no command takes them out. That it accepts mail at all cannot be helped, so `plain_founder_serves_offline.py` is still expected to fail.
+**Getting it back.** The bodies stayed in the folder, and no command took them out. `splitmesh member unsent` now saves each with its fields, and the stop names it. The test has a note, a compressed text and a file in pieces.
+A person sends them again, since the store has only hashes of idempotency keys.
+
+**What is left.** A client that asks the members for such an id gets 404. That the folder accepts mail at all [cannot be helped](../members-stops.md), so `plain_founder_serves_offline.py` is still expected to fail.

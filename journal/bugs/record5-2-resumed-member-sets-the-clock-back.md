@@ -14,3 +14,6 @@ vDSO and times deadlines, so it is not kept.
 **Cost.** Members follow a true step back in network time a few seconds later.
 
 **What is left.** A relay agrees if it is within 5 s, so a shorter pause can still do it, by that much. So can a jammer that guesses the length of the pause.
+
+**Since then** that has gone too. `SetClock` never lowers the store's clock. Only a stamp does, whose answers all came after the reading that it began with, so a pause can only make it late.
+`an_earlier_reading_of_network_time_does_not_set_the_clock_back` holds the first part, and needed no fix.

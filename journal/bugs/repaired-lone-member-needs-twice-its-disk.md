@@ -1,6 +1,6 @@
 # A repaired lone member does not start without room for a copy of all its mail
 
-**Open.** Found by an independent tester (a model). Before `f7fbb5d2`, `repair` refused such a store.
+**Fixed.** Found by an independent tester (a model). Before `f7fbb5d2`, `repair` refused such a store.
 
 **Promise.** "Rebuilding needs as much free disk as `store.db` takes", and the office goes on "with the mail that it has" (docs/store.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Store::open` (crates/store/src/recover.rs) turns a member's store into a plain one by `rekey`, which copies every body.
 
-**Fix to try.** Have `repair` and the guide say how much room it needs. Or make plain rows that name the member's own copies where they lie.
+**Fix.** The pass that [gives older mail its parity](bad-blocks-add-up.md) also moves the catalog's blobs into plain rows, within the same file. Each commit frees what the next writes over. So a members' backup also restores without room for a second copy. The store keeps its key.
 
 **Test.** `damage/repaired_lone_member_needs_twice_its_disk.py`

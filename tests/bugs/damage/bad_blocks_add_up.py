@@ -37,7 +37,7 @@ def test():
     for member in net.members:
         member.ready()
     body = os.urandom(BLOCKS * PAGE)
-    ids = [sender.insist(to, body) for to in (hub, plain)]
+    ids = [sender.send(to, body) for to in (hub, plain)]
     for id in ids:
         sender.await_state(id, "delivered")
     for node in (sender, plain, *net.members):

@@ -16,10 +16,13 @@ def test():
     net.set_zones("aabb")
     until(lambda: "would lose no mail, but could stop" in survivor.cli("member list").out, 120, "no two zones", 0.5)
     net.offices[1].stop()
-    sent = {member.insist("office-2", body): digest(body) for member in net.members for body in [member.address.encode()]}
+    sent = {
+        member.insist("office-2", body): digest(body) for member in net.members for body in [member.address.encode()]
+    }
     lost = [4] if CONTROL else [3, 4]
     for number in lost:
         net.members[number - 1].kill()
+    until(lambda: CONTROL or not net.listing(survivor)["serving"], 30, "the office does not stop")
     for number in lost:
         new = survivor.at(net.home / f"new-{number}", f"127.0.0.1:{next(net.ports)}")
         command = "member replace", number, "--out", new.dir, "--api", new.address

@@ -1,5 +1,5 @@
-"""A member cannot replace its `member.toml` while a third is added. Once it can, that must list the third, or disks from
-before would start without it. --control: it can all along.
+"""A member cannot replace its `member.toml` while a third is added. Once it can, that must list the third, or disks
+from before would start without it. --control: it can all along.
 """
 
 import subprocess

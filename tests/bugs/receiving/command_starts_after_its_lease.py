@@ -1,6 +1,6 @@
 # Expected to fail: is collected, and its file has
-"""Two `recv --exec` at two members save each message under its id, and then import it. The first one's member hangs while
-that `recv` fetches a large message. The second gets the message and saves it. The member goes on during the import.
+"""Two `recv --exec` at two members save each message under its id, and then import it. The first one's member hangs
+while that `recv` fetches a large message. The second gets it and saves it. The member goes on during the import.
 
 --control: the member goes on only after the message is collected.
 """

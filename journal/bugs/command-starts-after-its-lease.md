@@ -2,7 +2,7 @@
 
 **Open.** Found by an independent tester (a model). The kill of `bb9650f4` made it.
 
-**How it shows.** Two `recv --exec` at two members save each message under its id. The first one's member hangs while it fetches a message. The second gets that, saves it, and is still importing when the member goes on. The first now starts its command, which empties the file, and kills it 0.1 s later. The second collects, so nothing writes the file again.
+**How it shows.** Two `recv --exec` at two members save each message under its id. The first is paused while it fetches a message. The second gets that, saves it, and is still importing when the first goes on. The first now starts its command, which empties the file, and kills it 0.1 s later. The second collects, so nothing writes the file again. A pause of the first one's member did the same in 4 of about 25 runs.
 
 **Promise.** One claim at a time holds a message, and a command that goes by `SPLITMESH_ID` loses nothing (`docs/applications.md`).
 

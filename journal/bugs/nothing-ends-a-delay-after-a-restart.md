@@ -1,6 +1,6 @@
 # After a restart, no documented request ends a delay
 
-**Open.** Found by an independent tester (a model). `bb9650f4` made it.
+**Open.** Found by an independent tester (a model). `1d77b8da` made it.
 
 **How it shows.** A worker puts a message off for a day, and the office restarts. A release then gives 204 and ends nothing, with or without the entry's `claim`. All later mail of that sender and channel waits for the day. By the code, so it is with a dead worker's lease.
 

@@ -1,8 +1,9 @@
 # Expected to fail: is collected, and its file has
-"""Two `recv --exec` at two members save each message under its id, and then import it. The first one's member hangs
-while that `recv` fetches a large message. The second gets it and saves it. The member goes on during the import.
+"""Two `recv --exec` at two members save each message under its id, and then import it. The first is paused while it
+fetches a large message, before it has run any command. The second gets it and saves it. The first goes on during the
+import. A pause of the first one's member does the same, but only if that then answers the waiting read with no 503.
 
---control: the member goes on only after the message is collected.
+--control: the first goes on only after the message is collected.
 """
 
 import os
@@ -31,14 +32,14 @@ def test():
 
     recv = work("first", first)
     until(lambda: family(recv.pid)[1:], 60, "the first claims nothing", 0.001)
-    first.signal(signal.SIGSTOP)
+    recv.send_signal(signal.SIGSTOP)
     work("second", second)
     until(Path("second.saved").exists, 90, "the second command is not run")
-    need(not Path("first.began").exists(), "the member was paused too late")
+    need(not Path("first.began").exists(), "it was paused too late")
     if CONTROL:
         Path("go").touch()
         sender.await_state(id, "collected")
-    first.signal(signal.SIGCONT)
+    recv.send_signal(signal.SIGCONT)
     say(until(Path("first.err").read_text, 60, "the first does not give up"))
     Path("go").touch()
     sender.await_state(id, "collected")

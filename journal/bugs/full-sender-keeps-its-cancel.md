@@ -1,6 +1,6 @@
 # A cancel at a sender with a full disk does not stop held mail
 
-**Open.** Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too.
+**Open.** Found by an independent tester (a model) in 0.7.0. 0.6.0 has it too.
 
 **Promise.** "A cancel has the mailbox erase the message. Keep the sender on for a few seconds after it" (docs/mailboxes.md).
 

@@ -1,6 +1,6 @@
 # Each try of mail that has no room sends all its channel's tombstones again
 
-**Open.** Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too.
+**Open.** Found by an independent tester (a model) in 0.7.0. 0.6.0 has it too.
 
 **Promise.** "Mail that does not fit waits at its sender as `mailbox_full`" (docs/mailboxes.md). Urgent mail has its own room.
 

@@ -1,6 +1,6 @@
 # Cancelled mail stays overdue if its recipient needs two shifts for the mail before it
 
-**Open.** Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too.
+**Open.** Found by an independent tester (a model) in 0.7.0. It came with ad284d78: in 0.6.0 the cancelled parcel itself made the skip.
 
 **Promise.** `overdue` mail "becomes `delivered` or `failed` when the recipient answers" (docs/api.md), and a sender hears in its own next shift (docs/mailboxes.md).
 

@@ -1,6 +1,6 @@
 # An urgent note makes a recipient drop the held mail that it has overtaken
 
-**Open.** Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too.
+**Open.** Found by an independent tester (a model) in 0.7.0. 0.6.0 has it too.
 
 **Promise.** Once a message reads `held`, "its sender may then be switched off", and "Mail arrives in the recipient's next shift" (docs/mailboxes.md).
 

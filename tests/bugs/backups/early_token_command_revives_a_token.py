@@ -1,6 +1,6 @@
 # Expected to fail: the revoked token reads
-"""The files that docs/operations.md names are saved, and a token is revoked. The system's disk is lost, `data` survives,
-and the saved files are put back beside it. Before the office starts, another token is made and revoked.
+"""The files that docs/operations.md names are saved, and a token is revoked. The system's disk is lost, `data`
+survives, and the saved files are put back beside it. Before the office starts, another token is made and revoked.
 
 --control: that is done after the start.
 """

@@ -1,0 +1,13 @@
+# A cancel waits behind a large urgent message
+
+**Open.** Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too.
+
+**Promise.** "A cancel has the mailbox erase the message. Keep the sender on for a few seconds after it" (docs/mailboxes.md).
+
+**How it shows.** An urgent message of 7 MiB is crossing a link of 1 Mbit/s when a held report is cancelled. The sender stays on for 20 s. The report is delivered.
+
+**Cause.** Tombstones are urgent, and the transfers of one priority leave in turn.
+
+**Fix to try.** Put the transfers of notes before the others.
+
+**Test.** `mailboxes/cancel_waits_behind_urgent_mail.py`

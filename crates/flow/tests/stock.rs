@@ -104,3 +104,14 @@ fn stock_never_takes_a_plan_away_or_spoils_it() {
     }
     assert!(spent > 500, "only {spent} plans had stock");
 }
+
+#[test]
+fn a_row_of_an_unknown_operator_is_left_out() {
+    let (rules, ends) = (rules(&[50; 12]), near_and_far());
+    let request = request(&rules, &ends, &ends, 20_000);
+    let sound = stock_for(&request, 4096);
+    let foreign = Lane { first: slot(12, 0), second: None };
+    let ahead = Ahead { lanes: [&[foreign], &sound.lanes[..]].concat(), columns: sound.columns };
+    let (ledger, stocked) = plan(&request, &ahead);
+    assert_eq!(ledger.lanes()[..stocked], sound.lanes);
+}

@@ -18,8 +18,6 @@ def test():
     days = 0 if CONTROL else 3
     net.set_day(days)
     time.sleep(3)
-    b.restart()  # It must know the day too, since it shows no `sent_at` that is later than its own time.
-    b.ready()
     early = days * 86400 - error_of_date(net, a, b)
     if abs(early) > 600:
         return f"`sent_at` is early by {early:.0f} s"

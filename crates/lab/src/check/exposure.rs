@@ -161,8 +161,10 @@ impl Judge<'_> {
                 self.verdict.breach(Promise::WholeRecord, format!("{id} is a rescue of {of}, which is itself one"));
             }
         }
-        for (id, count) in counts.into_iter().filter(|(_, count)| *count > MOST_RESCUES) {
-            self.verdict.breach(Promise::Secrecy, format!("{id} was rescued {count} times"));
+        // The policy's jammers cannot stop a first wave.
+        let most = if self.history.only_jammers.is_some_and(|jammers| jammers <= JAMMERS) { 0 } else { MOST_RESCUES };
+        for (id, count) in counts.into_iter().filter(|(_, count)| *count > most) {
+            self.verdict.breach(Promise::Secrecy, format!("{id} had {count} rescues, and its faults explain {most}"));
         }
     }
 

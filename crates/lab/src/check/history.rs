@@ -2,7 +2,7 @@
 
 use crate::record::RunFacts;
 use crate::workload::{Action, Node, Office, ProcessFault, Target, Workload};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A fault takes effect a little after its time, and a client notes an answer a little after the office gave it.
 pub const SLACK_MS: f64 = 2_000.0;
@@ -50,6 +50,8 @@ pub struct History {
     offices: Vec<OfficeHistory>,
     /// Whether a share could have been sent and never have reached its first relay.
     pub loses_frames: bool,
+    /// How many relays ever jammed, if nothing else went wrong.
+    pub only_jammers: Option<usize>,
 }
 
 impl History {
@@ -91,7 +93,16 @@ impl History {
                     Some((_, Kill | Stop | Pause | Cut | Restore | Wipe))
                 )
         });
-        Self { offices, loses_frames }
+        let mut jammers = FxHashSet::default();
+        let is_calm = workload.faults.iter().all(|fault| match fault.action {
+            Action::Jam { relay, .. } | Action::Honest { relay } => {
+                jammers.insert(relay);
+                true
+            }
+            _ => false,
+        });
+        let is_calm = is_calm && run.crashes.is_empty() && run.unplanned_starts.is_empty() && !run.taps_incomplete;
+        Self { offices, loses_frames, only_jammers: is_calm.then_some(jammers.len()) }
     }
 
     pub fn starts(&self, office: usize) -> &[Start] {

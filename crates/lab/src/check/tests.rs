@@ -268,10 +268,11 @@ fn rescue(case: &mut Case, shares: u16) -> Sharing {
 
 #[test]
 fn a_rescue_is_judged_as_a_sharing_of_its_own() {
-    assert_eq!(expect(&[], "", |case| _ = rescue(case, 72)).exposures.len(), 2);
-    expect(&[Promise::WholeRecord], "", |case| _ = rescue(case, 48));
+    const OUTAGE: &str = "10000,cut,op0,\n10000,cut,op1,\n";
+    assert_eq!(expect(&[], OUTAGE, |case| _ = rescue(case, 72)).exposures.len(), 2);
+    expect(&[Promise::WholeRecord], OUTAGE, |case| _ = rescue(case, 48));
     let spoil = |promise, fault: fn(&mut Case, Sharing)| {
-        expect(&[promise], "", |case| {
+        expect(&[promise], OUTAGE, |case| {
             let rescue = rescue(case, 72);
             fault(case, rescue);
         })
@@ -282,6 +283,14 @@ fn a_rescue_is_judged_as_a_sharing_of_its_own() {
         (2..30).for_each(|nth| case.record.observed.note_rescue(&format!("m0-r{nth}"), "m0"))
     });
     spoil(Promise::WholeRecord, |case, rescue| case.record.observed.note_rescue("child", &rescue.id));
+}
+
+#[test]
+fn a_rescue_with_no_fault_but_the_policys_jammers_breaks_promise_3() {
+    for (jammers, broken) in [(0, &[Promise::Secrecy][..]), (6, &[Promise::Secrecy]), (7, &[])] {
+        let faults: String = (0..jammers).map(|relay| format!("0,alter,r{relay},\n")).collect();
+        expect(broken, &faults, |case| _ = rescue(case, 72));
+    }
 }
 
 /// Shows the taps the first shares of `row`, as the real code makes them from the key that `key_seed` gives.

@@ -128,7 +128,8 @@ pub struct Checker {
     pub requests: Vec<Request>,
     /// Since when no fault has been at work, but for jammers within the policy.
     pub faults_ended_at: Option<Nanos>,
-    rescued_in_calm: FxHashSet<MessageId>,
+    /// The start of its recipient for which a message was last keyed.
+    planned_for_start: FxHashMap<MessageId, u32>,
     pub rules_tightened: bool,
     pub mutes: mutes::Mutes,
     /// Of all shares that have left their senders, with every repeat.

@@ -61,19 +61,32 @@ fn a_backlog_stops_says_why_lets_urgent_mail_pass_and_resumes() {
     }
 }
 
+/// The bytes of six hours with a spent budget: with no mail, and with a message every five minutes.
+fn bytes_idle_and_holding(metered: usize) -> [u64; 2] {
+    [0, 6 * 12].map(|messages| {
+        let mut sim = metered_network();
+        set_spent(&mut sim, metered, true);
+        bytes_during(&mut sim, metered, |sim| {
+            for turn in 0..6 * 12 {
+                (turn < messages).then(|| sim.send(SENDER, RECIPIENT, 10_000));
+                sim.run_for(minutes(5));
+            }
+        })
+    })
+}
+
+/// Expected to fail: the sender asks after it every ten minutes, through many relays.
+#[test]
+#[should_panic(expected = "bytes against")]
+fn mail_that_waits_for_a_budget_costs_under_a_tenth_of_an_idle_link() {
+    let [idle, holding] = bytes_idle_and_holding(SENDER);
+    assert!(holding < idle + idle / 10, "{holding} bytes against {idle}");
+}
+
 #[test]
 fn held_mail_costs_little_more_than_an_idle_link() {
     for (metered, _) in ENDS {
-        let [idle, holding] = [0, 6 * 12].map(|messages| {
-            let mut sim = metered_network();
-            set_spent(&mut sim, metered, true);
-            bytes_during(&mut sim, metered, |sim| {
-                for turn in 0..6 * 12 {
-                    (turn < messages).then(|| sim.send(SENDER, RECIPIENT, 10_000));
-                    sim.run_for(minutes(5));
-                }
-            })
-        });
+        let [idle, holding] = bytes_idle_and_holding(metered);
         // A fifth of what pings would cost in that time.
         assert!(holding < idle + 290_000, "{holding} bytes against {idle}");
     }

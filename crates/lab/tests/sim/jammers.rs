@@ -176,7 +176,7 @@ fn a_relay_that_drops_shares_and_spares_echoes_is_named_by_the_mail_of_two_sende
     sim.set_filter(Some(Box::new(|node, frame| {
         !matches!((node, frame), (Node::Relay(9), Frame::Forward { body, .. }) if matches!(Body::parse(body), Ok(Body::Shares(_))))
     })));
-    assert_eq!(exchange(&mut sim, &ALL_PAIRS, minutes(8)), [9].into());
+    assert_eq!(exchange(&mut sim, &ALL_PAIRS, minutes(5)), [9].into());
 }
 
 #[test]

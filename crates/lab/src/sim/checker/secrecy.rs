@@ -136,12 +136,14 @@ impl Checker {
         if surviving_shares(&ledger, jammers) < keying.shape.needed() {
             self.breach(Promise::NeverWeaker, format_args!("{jammers} jammers can stop the first wave of {id}"));
         }
+        let (met, recipient_start) = (self.last_start_met(message), self.recipient(message).starts);
+        let planned_for = self.planned_for_start.insert(message, if met == 0 { recipient_start } else { met });
         if keying.rescue > 0 {
             self.count("rescue");
-            // A plan on a card or an old report can name links that the recipient lacks. The next plan knows better.
-            let is_calm = self.faults_ended_at.is_some_and(|ended| self.now >= ended + RECOVERY);
-            if is_calm && !self.rescued_in_calm.insert(message) {
-                self.breach(Promise::Secrecy, format_args!("{id} is a second rescue with only the jammers at work"));
+            // A start of the recipient has other links than the one for which the last plan was made.
+            let has_other_links = planned_for.is_none_or(|start| start < recipient_start);
+            if !has_other_links && self.faults_ended_at.is_some_and(|ended| self.now >= ended + RECOVERY) {
+                self.breach(Promise::Secrecy, format_args!("{id} is a rescue with only the jammers at work"));
             }
         } else if self.messages.get_mut(&message).is_some_and(|facts| facts.keyed_at.replace(self.now).is_some()) {
             self.count("shared afresh after a restore");

@@ -81,6 +81,8 @@ pub struct Stock {
     /// Every run of `UNIQUE_BYTES` in any row.
     runs: FxHashSet<[u8; UNIQUE_BYTES]>,
     keyed: FxHashMap<SharingId, Keyed>,
+    /// What the first frame of each sharing named.
+    named: FxHashMap<SharingId, Spend>,
 }
 
 impl Checker {
@@ -126,6 +128,9 @@ impl Checker {
     /// `spend` is one message's part of its train's.
     pub(super) fn stock_spent(&mut self, id: SharingId, spend: Spend) {
         let Some(stock) = self.stock.get_mut(&id.message.from).filter(|_| spend.columns > 0) else { return };
+        if stock.named.insert(id, spend).is_some_and(|first| first != spend) {
+            return self.breach(Promise::Secrecy, format_args!("the frames of {id} name different stock"));
+        }
         let Some(keyed) = stock.keyed.remove(&id) else { return };
         let (mut faults, mut sightings, mut column) = (BTreeSet::new(), Vec::new(), spend.start);
         while column < spend.range().end {

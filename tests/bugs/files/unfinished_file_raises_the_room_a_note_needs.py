@@ -1,5 +1,5 @@
-"""Most of a file lies at its recipient, whose disk is short for a while as a note comes from the same sender. Then there
-is room for the note, but not for an eighth of the file besides, which nobody could collect to make it.
+"""Most of a file lies at its recipient, whose disk is short for a while as a note comes from the same sender. Then
+there is room for the note, but not for an eighth of the file besides, which nobody could collect to make it.
 
 --control: all of the room comes back.
 """

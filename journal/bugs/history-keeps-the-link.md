@@ -1,6 +1,6 @@
 # The browser's history keeps a link that works
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** "Close the tab when you leave a shared computer" (docs/page.md). That guide also warns of the history.
 
@@ -12,6 +12,8 @@
 
 **Why no lasting link can be safe.** A lasting link opens its mail in a browser that has never seen the office. The history has the same characters, so the office cannot tell the two apart.
 
-**What is left.** Give up lasting links: a token is typed into a password field, or a link works once. Neither was built. To make only the link of `splitmesh page` work once would leave personal links as they are, and would lock out staff who share the office's link and have no terminal.
+**Fix.** The page asks for its token in a password field, and neither `splitmesh page` nor the guide puts one in an address. Links of 0.6 still work. To refuse them would gain nothing, since the history has the token by then.
 
-**Test.** `tests/browser/open_bugs.test.js`: "the browser's history has no link that works".
+**Cost.** Staff paste a token in each new tab.
+
+**Test.** `tests/browser/links.test.js`: "the browser's history has the page, and not its token".

@@ -221,5 +221,15 @@ export async function open(office, { token, width = 1200, locale = "en-GB", hasT
   });
   const link = token === undefined ? splitmesh(office, ["page"]) : `${office.api}/#token=${token}`;
   await page.goto(link.replace(office.api, proxy.url));
+  if (token === undefined) await unlock(page, (await readFile(join(office.dir, "token"), "utf8")).trim());
   return new Tab(page, proxy);
+}
+
+/**
+ * @param {import("playwright-core").Page} page
+ * @param {string} token
+ */
+export async function unlock(page, token) {
+  await page.locator("#token").fill(token);
+  await page.locator("#token").press("Enter");
 }

@@ -50,7 +50,7 @@ test("a link that met an outage does not open later in another's tab", async () 
   // Bea gives up, and leaves.
   await sleep(15_000);
   tab.proxy.heal();
-  await tab.sees(/Your test|No messages|needs its link/);
+  await tab.sees(/Your test|No messages|needs your token/);
   assert.ok(!(await tab.page.getByText("Your test").isVisible()), "it shows her letter");
   await tab.follow(bea);
   await tab.sees("Your test");

@@ -27,7 +27,7 @@ function shown({ page }) {
   return page.locator("body").innerText();
 }
 
-test("the browser's Undo brings back no word that was typed under the last link", async () => {
+test("the browser's Undo brings back no word that was typed under the last token", async () => {
   const { tab, second } = await twoPeople();
   await tab.write({});
   for (const field of [tab.to, tab.subject, tab.text]) await field.pressSequentially("patient");
@@ -71,12 +71,12 @@ test("an Undo and a draft's last words reach the office before the next link tak
   await tab.press("Undo");
   await tab.text.fill("The patient is well");
   await tab.follow(second);
-  await tab.sees(/No messages|the last link/);
+  await tab.sees(/No messages|the last token/);
   await tab.page.reload();
-  await tab.sees(/No messages|the last link/);
+  await tab.sees(/No messages|the last token/);
   assert.doesNotMatch(await shown(tab), SECRET);
   tab.proxy.heal();
-  await tab.sees("This page needs its link");
+  await tab.sees("This page needs your token");
   await tab.follow(second);
   await tab.isUnder(second);
   assert.equal((await items(first, "inbox")).length, 1);
@@ -93,10 +93,10 @@ test("a letter whose file is still being attached goes before the next link take
   await tab.attach({ name: "film.mp4", mimeType: "video/mp4", buffer: Buffer.alloc(3 * 2 ** 20) });
   await Promise.all([uploading.caught, tab.press("Send")]);
   await tab.follow(second);
-  await tab.sees("the last link");
+  await tab.sees("the last token");
   assert.doesNotMatch(await shown(tab), SECRET);
   uploading.release("pass");
-  await tab.sees("This page needs its link");
+  await tab.sees("This page needs your token");
   await tab.follow(second);
   await tab.isUnder(second);
   assert.equal((await items(first, "sent"))[0]?.subject, "The patient's film");

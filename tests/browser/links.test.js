@@ -1,10 +1,11 @@
 // The link and its token: what it opens, and what a wrong one cannot do.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { network, open, setUp } from "./browser.js";
+import { chromium } from "playwright-core";
+import { executablePath, isFirefox, network, open, setUp, unlock } from "./browser.js";
 import { call, deliver, splitmesh } from "./network.js";
 
 setUp();
@@ -12,7 +13,7 @@ setUp();
 test("the page shows nothing without its token, and keeps the token out of the address bar", async () => {
   for (const token of ["", "wrong"]) {
     const tab = await open(network.office(1), { token });
-    await tab.sees("This page needs its link");
+    await tab.sees("This page needs your token");
     assert.doesNotMatch(await tab.page.content(), /office-1/);
     await tab.inspect("locked");
   }
@@ -33,7 +34,7 @@ test("a wrong link keeps the good token, and Back stays on the page", async () =
   await tab.page.evaluate(() => history.back());
   await tab.sees("Choose a message");
   await tab.page.evaluate(() => (location.hash = "token=wrong"));
-  await tab.sees("That link is old");
+  await tab.sees("That token is old");
   await tab.page.reload();
   await tab.lists(["Kept"]);
 });
@@ -57,7 +58,7 @@ test("a token opens only its channels and actions, and its mail leaves the page 
   await nurse.read("On health");
   assert.equal(await nurse.page.getByRole("button", { name: /^(Write|Reply|Forward)$/ }).count(), 0);
   splitmesh(office, ["token", "revoke", "nurse"]);
-  await nurse.sees("This page needs its link");
+  await nurse.sees("This page needs your token");
   assert.doesNotMatch(await nurse.page.content(), /On health|office-1|office-3/);
 });
 
@@ -100,7 +101,7 @@ test("another program on the office's port is not given the token", async () => 
   const seen = tab.proxy.tokensSeen;
   tab.proxy.target = network.office(2).api;
   tab.proxy.heal();
-  await tab.sees("This page needs its link");
+  await tab.sees("This page needs your token");
   assert.equal(tab.proxy.tokensSeen, seen);
   tab.proxy.target = network.office(1).api;
   await tab.sees("Ready to send");
@@ -111,4 +112,27 @@ test("a token with + and & in it opens the page", async () => {
   office.token = "a+b&c=d%41#e/0123456789.abcdefghijklmnopqrstuvwxyz";
   await network.restart(office, () => writeFileSync(join(office.dir, "token"), office.token));
   await (await open(office)).page.getByRole("heading", { name: "office-3" }).waitFor();
+});
+
+// Only Chromium's driver keeps a profile.
+test("the browser's history has the page, and not its token", { skip: isFirefox }, async () => {
+  const [profile, office] = [join(network.dir, "profile"), network.office(1)];
+  const [address, token] = [
+    splitmesh(office, ["page"]),
+    splitmesh(office, ["token", "create", "guest", "--can", "send,read"]),
+  ];
+  const args = ["--disable-gpu", "--disable-quic"];
+  const browser = await chromium.launchPersistentContext(profile, { executablePath, args });
+  try {
+    const page = await browser.newPage();
+    await page.goto(address);
+    await unlock(page, "mistyped");
+    await page.getByText("That token is old").waitFor();
+    await unlock(page, token);
+    await page.locator("#write").waitFor();
+  } finally {
+    await browser.close();
+  }
+  const history = readFileSync(join(profile, "Default/History"), "latin1");
+  assert.ok(history.includes(address) && !history.includes(token) && !history.includes(office.token));
 });

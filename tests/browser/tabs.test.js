@@ -61,7 +61,7 @@ test("words typed under a revoked link are not shown or saved under the next lin
   splitmesh(sender(), ["token", "revoke", nurse.name]);
   saving.release("pass");
   await tab.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
-  await tab.sees("This link has been withdrawn");
+  await tab.sees("This token has been withdrawn");
   await tab.follow(guard);
   await tab.isUnder(guard);
   await tab.page.reload();

@@ -97,10 +97,10 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
 }
 
 #[test]
-fn the_pages_link_holds_the_token_in_its_fragment_and_every_file_is_served() {
+fn the_pages_address_holds_no_token_and_every_file_is_served() {
     let network = Network::up(1, 0);
     let office = &network.offices[0];
-    assert_eq!(office.run(&["page"]).ok().stdout(), format!("{}/#token={}", office.api, office.token));
+    assert_eq!(office.run(&["page"]).ok().stdout(), format!("{}/", office.api));
     let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("crates/api/src/page");
     for source in files_under(&sources) {
         let path =

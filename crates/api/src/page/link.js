@@ -45,14 +45,18 @@ function guardScreen() {
   if (hasLinkEnded()) location.reload();
 }
 
-/** Moves a token out of the address bar, to be tried. */
+/** @param {string} offered */
+export function offerToken(offered) {
+  if (offered === sessionStorage.getItem("token")) sessionStorage.removeItem(OFFERED);
+  else sessionStorage.setItem(OFFERED, offered);
+  sessionStorage.setItem(OFFERED_AT, `${Date.now()}`);
+}
+
+/** A link from before version 0.7 has its token in the address. This moves it out, to be tried. */
 export function takeTokenFromLink() {
   const escaped = /^#token=(.+)/.exec(location.hash)?.[1];
   if (escaped) {
-    const offered = escaped.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16)));
-    if (offered === sessionStorage.getItem("token")) sessionStorage.removeItem(OFFERED);
-    else sessionStorage.setItem(OFFERED, offered);
-    sessionStorage.setItem(OFFERED_AT, `${Date.now()}`);
+    offerToken(escaped.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16))));
     history.replaceState(null, "", location.pathname);
   }
   guardScreen();

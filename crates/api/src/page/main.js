@@ -258,6 +258,14 @@ for (const tab of tabs) {
     go(folder);
   });
 }
+// A browser keeps every address that it has opened, but nothing that is typed as a password.
+byId("unlock", HTMLFormElement).addEventListener("submit", (event) => {
+  event.preventDefault();
+  const field = byId("token", HTMLInputElement);
+  if (field.value.trim()) link.offerToken(field.value.trim());
+  field.value = "";
+  followAddress();
+});
 byId("write", HTMLElement).addEventListener("click", () => write());
 language.addEventListener("change", () => {
   localStorage.setItem("language", language.value);

@@ -29,12 +29,14 @@ export default {
   cannotSend:
     "This office cannot send just now, most often because too few relays can be reached. Messages that it has accepted go by themselves once it is safe.",
   /** @type {One} */ forTechnician: (why) => `For your technician: ${why}`,
-  lockedTitle: "This page needs its link",
+  lockedTitle: "This page needs your token",
   lockedText:
-    "The link holds the key to this office's mail. Ask whoever looks after this computer to run the command below, then open the link that it prints.",
-  withdrawnText: "This link has been withdrawn, or is for another office. Ask whoever gave it to you for a new one.",
-  wrongLink: "That link is old, or is for another office. It was not used.",
-  finishingLastLink: "This tab is finishing what was begun with the last link. Open your link in a new tab.",
+    "A token is the key to this office's mail. Ask whoever looks after this computer for yours, and paste it here.",
+  token: "Token",
+  unlock: "Unlock",
+  withdrawnText: "This token has been withdrawn, or is for another office. Ask whoever gave it to you for a new one.",
+  wrongLink: "That token is old, or is for another office. It was not used.",
+  finishingLastLink: "This tab is finishing what was begun with the last token. Open the page in a new tab.",
   leaveOpen: "Leave this page open.",
   noRights: "This link does not allow reading or sending mail.",
 

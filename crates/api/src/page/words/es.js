@@ -27,13 +27,15 @@ export default {
   cannotSend:
     "Esta oficina no puede enviar ahora, casi siempre por falta de repetidores accesibles. Los mensajes aceptados saldrán solos cuando sea seguro.",
   forTechnician: (why) => `Para su técnico: ${why}`,
-  lockedTitle: "Esta página necesita su enlace",
+  lockedTitle: "Esta página necesita su token",
   lockedText:
-    "El enlace contiene la clave del correo de esta oficina. Pida a quien administra este equipo que ejecute el comando de abajo, y abra el enlace que muestre.",
-  withdrawnText: "Este enlace fue retirado, o es de otra oficina. Pida uno nuevo a quien se lo dio.",
-  wrongLink: "Ese enlace es antiguo o es de otra oficina. No se ha usado.",
+    "Un token es la clave del correo de esta oficina. Pida el suyo a quien administra este equipo, y péguelo aquí.",
+  token: "Token",
+  unlock: "Desbloquear",
+  withdrawnText: "Este token fue retirado, o es de otra oficina. Pida uno nuevo a quien se lo dio.",
+  wrongLink: "Ese token es antiguo o es de otra oficina. No se ha usado.",
   finishingLastLink:
-    "Esta pestaña está terminando lo que se empezó con el enlace anterior. Abra su enlace en una pestaña nueva.",
+    "Esta pestaña está terminando lo que se empezó con el token anterior. Abra la página en una pestaña nueva.",
   leaveOpen: "Deje abierta esta página.",
   noRights: "Este enlace no permite leer ni enviar correo.",
 

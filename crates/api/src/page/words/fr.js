@@ -27,14 +27,16 @@ export default {
   cannotSend:
     "Ce bureau ne peut pas envoyer pour l’instant, le plus souvent faute de relais joignables. Les messages acceptés partiront dès que ce sera sûr.",
   forTechnician: (why) => `Pour votre technicien : ${why}`,
-  lockedTitle: "Cette page a besoin de son lien",
+  lockedTitle: "Cette page a besoin de votre jeton",
   lockedText:
-    "Le lien contient la clé du courrier de ce bureau. Demandez à la personne qui gère cet ordinateur de lancer la commande ci-dessous, puis ouvrez le lien affiché.",
+    "Un jeton est la clé du courrier de ce bureau. Demandez le vôtre à la personne qui gère cet ordinateur, puis collez-le ici.",
+  token: "Jeton",
+  unlock: "Déverrouiller",
   withdrawnText:
-    "Ce lien a été retiré, ou appartient à un autre bureau. Demandez-en un nouveau à la personne qui vous l’a donné.",
-  wrongLink: "Ce lien est ancien ou destiné à un autre bureau. Il n’a pas été utilisé.",
+    "Ce jeton a été retiré, ou appartient à un autre bureau. Demandez-en un nouveau à la personne qui vous l’a donné.",
+  wrongLink: "Ce jeton est ancien ou destiné à un autre bureau. Il n’a pas été utilisé.",
   finishingLastLink:
-    "Cet onglet termine ce qui a été commencé avec le lien précédent. Ouvrez votre lien dans un nouvel onglet.",
+    "Cet onglet termine ce qui a été commencé avec le jeton précédent. Ouvrez la page dans un nouvel onglet.",
   leaveOpen: "Laissez cette page ouverte.",
   noRights: "Ce lien ne permet ni de lire ni d’envoyer du courrier.",
 

@@ -23,11 +23,11 @@
 | buffers of the members' connections | 4 |
 | others' puts, copies being repaired, and HTTP buffers | 3 to 8 |
 
-**Fix.** A hub now trims its heap near the budget. The second cause is open.
+**Fix.** A hub trims its heap near the budget. A member counts each large request body three times, and keeps three eighths of `memory_mb`, or 32 MiB at most, back from mail in flight. That is a split of the budget, and no count of every buffer. A plain office is as it was, and can still pass a small setting by its request bodies.
 
-**Tried.** We meant to halve a member's budget, to leave room for the sealed copies. The first two rows show that this would change nothing, and a plain office passes the setting as far.
+**Tried.** We meant to halve a member's budget, to leave room for the sealed copies. The first two rows show that this alone would change nothing, and a plain office passes the setting as far.
 The original figure could not be reached on one machine.
 
-**Test.** `tests/bugs/memory/overloaded_member_passes_memory.py` is expected to fail at times.
+**Test.** `tests/bugs/memory/overloaded_member_passes_memory.py`
 
-**Cost.** None.
+**Cost.** By default a member stores three bodies of 1 MiB at once, and no longer nine. Its rate was not measured.

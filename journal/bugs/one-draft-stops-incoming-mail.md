@@ -1,6 +1,6 @@
 # One staff draft takes the disk and stops all incoming mail, and the administrator cannot remove it
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** `--outbox-mb` is "The most of the outbox that its mail may take" (docs/cli.md). To size the disk, "Allow for the outbox's limit, the history's, and whatever your applications leave uncollected" (docs/store.md). docs/limits.md has no row for drafts.
 
@@ -10,6 +10,10 @@
 
 **Cause.** `put_chunk` in `crates/api/src/mail/drafts.rs` is charged to no account, and stops only at the bar for new mail. Incoming mail stops 64 MiB earlier. `save` takes a file that can never fit.
 
-**Fix to try.** Count drafts' files in their token's part, and stop them at the bar for incoming mail. Let the office's own token erase them.
+**Fix.** Before a chunk or a longer text is stored, `crates/api/src/mail/allowance.rs` adds up that token's documents. Its drafts may have its part of the outbox, and all its letters as much disk as stays free for incoming mail.
+
+**Wrong guesses.** Holding drafts to exactly `--outbox-mb` broke the long letter that leaves part by part, so any token may have 32 MiB. One allowance for texts and files would have let old sent files stop an urgent note.
+
+**Cost.** Each chunk lists all documents. The administrator still cannot erase another token's drafts, and a revoked token's stay for 30 days. Many tokens together can still fill a small disk.
 
 **Test.** `one_draft_stops_incoming_mail.py`

@@ -10,6 +10,8 @@
 
 **Fix.** Each revocation of a personal link leaves a mark: `token-NAME.left` at a plain office, by a rename that needs no room, and a document at a member. An office that grows takes its marks along. We did not call every revoked name private: answers on a programs' channel would go astray once its token is replaced by one of another name.
 
-**Limit.** A second token that 0.6 revoked left no trace. Make and revoke that link once more. Like `token-NAME.revoked`, a plain office's mark is in no backup.
+**Limit.** A second token that 0.6 revoked left no trace. Make and revoke that link once more.
+
+**After a lost disk.** The marks were in no backup. One of 0.7 now lists each name that is or was a person's, and `restore` marks them all, also from a member's notes. `backups/restore_forgets_a_leaver.py` shows it.
 
 **Test.** `tests/browser/replies.test.js`: "a reply for someone who has left does not reach a namesake", and `page/members_forget_a_leaver.py`.

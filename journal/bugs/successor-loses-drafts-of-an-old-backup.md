@@ -1,6 +1,6 @@
 # Staff cannot reach their drafts after a successor restores a backup of 0.5 or 0.6
 
-**Open.** Found by an independent tester (a model). The fix for backups of 0.7 does not cover it.
+Found by an independent tester (a model). The fix for backups of 0.7 does not cover it.
 
 **Promise.** After a restore "into a folder in which 0.7 has never run", "`restore` names" the scoped tokens (CHANGELOG.md). "Make it again under that name, and it keeps its drafts" (docs/operations.md).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `TokenFiles::fit_to` (crates/api/src/access/tokens/restoring.rs) learns the tokens' ids from the colophon, from members' notes or from the files. Here there is none of the three.
 
-**Fix to try.** For such a backup, take the owners from its letters. One may have been revoked, so have `restore` say so, and pass over a name with several ids. Or have the guide say to copy `token-*.toml` to the successor first.
+**Fix.** For such a backup, `restore` takes the owners from its letters, and names them as it does a listed token. Of several ids under one name, the last to write counts. No new file or list is kept.
+
+**Limit.** At a successor, nothing shows that a token was revoked before the backup. Whoever is then given its name gets its drafts.
 
 **Test.** `successor_loses_drafts_of_an_old_backup.py`

@@ -1,12 +1,13 @@
 //! The office's side of the staff page: letters, drafts, marks and search. `docs/page.md` describes it.
 
+mod allowance;
 mod changes;
 mod countdowns;
 mod drafts;
 mod erasing;
 mod folders;
 mod index;
-mod letter;
+pub(crate) mod letter;
 mod marks;
 mod received;
 mod sending;

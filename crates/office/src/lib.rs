@@ -204,7 +204,8 @@ impl Process {
                 Clock::starting_at(Duration::ZERO),
             );
             let post = (living, own_id, u64::from_le_bytes(store::random()?));
-            let office = Office::new_member(identity, roster.clone(), config(settings), post, &stored, clock.now())?;
+            let office =
+                Office::new_member(identity, roster.clone(), members_config(settings), post, &stored, clock.now())?;
             let office = office.with_scratch(ScratchFile::new(data.clone())).with_no_other_member(member.is_alone());
             drop(stored);
             let access = member.access()?;
@@ -299,6 +300,7 @@ pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey
     let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
     change_data(folder, advice, |dir, owner, key| {
         let restored = Restored::from(backup, dir, owner, key, recovery_key)?;
+        TokenFiles::of(folder).add_owners_of(restored.letters_of_unlisted_tokens()?)?;
         voided = TokenFiles::of(folder).fit_to(|prefix| restored.members_notes(prefix), restored.tokens.as_deref())?;
         // As a member, it would take the backup's records of tokens for the living ones.
         if folder.seat()?.is_some() {
@@ -393,6 +395,12 @@ fn config(settings: &OfficeSettings) -> OfficeConfig {
 }
 
 /// Unless the settings say otherwise, a recipient that is away can fill only a quarter of the outbox.
+/// The rest of a member's memory is for request bodies, sealed copies, and what the other members send it to hold.
+fn members_config(settings: &OfficeSettings) -> OfficeConfig {
+    let config = config(settings);
+    OfficeConfig { memory_bytes: config.memory_bytes - (config.memory_bytes / 8 * 3).min(32 << 20), ..config }
+}
+
 fn limits(settings: &OfficeSettings) -> Limits {
     let bytes = |mb: u64| mb.saturating_mul(1 << 20);
     let quarter = (bytes(settings.outbox_mb) / 4).max(MAX_BODY as u64);

@@ -426,10 +426,16 @@ impl Reader {
 
     /// Sorted. Names are encrypted, so this reads them all.
     pub fn document_names(&self, prefix: &str) -> Result<Vec<String>> {
+        Ok(self.document_sizes(prefix)?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// The same, each with its length. One that lies in its row counts for nothing.
+    pub fn document_sizes(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
         let mut names = Vec::new();
         for_each(&self.db, "SELECT row FROM documents", [], |columns| {
-            let Document { name, .. } = self.db.cipher.unseal(blob(columns, 0)?, Document::WHAT)?;
-            names.extend(name.starts_with(prefix).then_some(name));
+            let document: Document = self.db.cipher.unseal(blob(columns, 0)?, Document::WHAT)?;
+            let len = document.stored_len();
+            names.extend(document.name.starts_with(prefix).then_some((document.name, len)));
             Ok(())
         })?;
         names.sort_unstable();

@@ -1,4 +1,3 @@
-# Expected to fail: no token opens the draft
 """CHANGELOG.md: after a restore "into a folder in which 0.7 has never run", `restore` names the scoped tokens. Each
 that is made again under its name keeps its drafts (docs/operations.md). A successor restores a backup of 0.6.
 

@@ -1,4 +1,3 @@
-# Expected to fail at times: overload took a member from
 """Clients offer three members more mail than they can take.
 
 --control: one client sends the same kind of mail, and waits for each answer.

@@ -21,7 +21,8 @@ pub async fn stream(api: App, access: Access) -> Result<impl IntoResponse> {
     let (chunks, mut received) = mpsc::channel(4);
     let backups = api.office.backups.clone();
     // A member's are among its rows.
-    let tokens = if api.office.group().is_some() { Ok(Vec::new()) } else { TokenFiles::of(&api.folder).owners() };
+    let tokens =
+        if api.office.group().is_some() { Ok(Vec::new()) } else { TokenFiles::of(&api.folder).to_list_in_backup() };
     let tokens = tokens.map_err(|error| Error::new(Code::Internal, format!("{error:#}")))?;
     tokio::task::spawn_blocking(move || {
         let written = backups.naming_tokens(tokens).write(BufWriter::with_capacity(CHUNK, Pipe(&chunks)));

@@ -42,6 +42,11 @@ struct Pool {
 }
 
 impl Pool {
+    fn of(bytes: usize) -> Self {
+        let all = || Arc::new(Semaphore::new(bytes / UNIT));
+        Self { units: bytes / UNIT, free: all(), not_arriving: all() }
+    }
+
     async fn reserve(&self, units: usize) -> Result<OwnedSemaphorePermit> {
         let units = units.clamp(1, self.units) as u32;
         let permit = timeout(LONGEST_QUEUE, self.free.clone().acquire_many_owned(units)).await;
@@ -57,13 +62,11 @@ pub struct Arriving {
 
 impl Budget {
     pub fn new(bytes: usize, spool_dir: PathBuf) -> Self {
-        let all = |bytes| Arc::new(Semaphore::new(bytes / UNIT));
-        let pool = |bytes| Pool { units: bytes / UNIT, free: all(bytes), not_arriving: all(bytes) };
         let spool_room = Arc::new(Semaphore::new(MOST_SPOOLED));
         Self {
-            small: pool(bytes / 4),
-            large: pool(bytes / 4 * 3),
-            labels: pool(bytes),
+            small: Pool::of(bytes / 4),
+            large: Pool::of(bytes / 4 * 3),
+            labels: Pool::of(bytes),
             spool_dir,
             spool_room,
             overflow_room: Arc::new(Semaphore::new(bytes / 4)),
@@ -72,8 +75,10 @@ impl Budget {
     }
 
     /// For a member, whose disk binds first. Spooling would take from it the very time that the stored bodies wait for.
+    /// It also holds each large body three times: as it came, sealed, and on its way to the other holders.
     pub fn shedding_load(self, sheds_load: bool) -> Self {
-        Self { sheds_load, ..self }
+        let large = if sheds_load { Pool::of(self.large.units * UNIT / 3) } else { self.large };
+        Self { sheds_load, large, ..self }
     }
 
     fn pool(&self, bytes: usize) -> &Pool {

@@ -1,5 +1,6 @@
 //! Saving a draft and its files.
 
+use super::allowance;
 use super::letter::{CHUNK, Dispatch, Document, File, Letter, Stored, Version, check_id, now_ms};
 use super::marks::Removed;
 use super::state::{MailApp, conflict, to_the_end, unknown};
@@ -49,7 +50,10 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
         let owner = access.owner().map(str::to_owned);
         let (mut known_recipients, mut released, mut edits) = (BTreeMap::new(), Vec::new(), Vec::new());
-        if let Some(old) = Stored::load(office, &id)? {
+        let len_of = |stored: &Stored| stored.put(&id).1.map_or(0, |bytes| bytes.len() as u64);
+        let old = Stored::load(office, &id)?;
+        let len_before = old.as_ref().map_or(0, len_of);
+        if let Some(old) = old {
             let is_same_editor = old.version.editor == version.editor;
             if old.owner != owner || !is_same_editor && Some(&old.version) != based_on.as_ref() {
                 return Err(conflict());
@@ -73,6 +77,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
         }
         let recipients = Stored::identify(&letter.to, &known_recipients, &office.roster());
         let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
+        allowance::check_text(&mail, &access, len_before, len_of(&stored)).await?;
         edits.push(stored.put(&id));
         edits.extend((!sending).then(|| Removed::delete(&id)));
         edits.extend(stored.letter.files.iter().map(|file| (stored.use_of(&id, file), Some(Vec::new()))));
@@ -109,6 +114,7 @@ pub async fn put_chunk(
             return Err(Error::bad_request("a file comes in order, in chunks of 1 MiB"));
         }
         if !stored.has_chunks(office, file, index + 1)? {
+            allowance::check_chunk(&mail, &access, bytes.len() as u64).await?;
             mail.write(vec![(format!("{}{index}", stored.file_prefix(file)), Some(bytes))]).await?;
         }
         Ok(StatusCode::NO_CONTENT)

@@ -48,10 +48,19 @@ impl Restored {
 
     /// If the backup is of an office of members: the notes whose names begin so, by the rest of their names.
     pub fn members_notes(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
+        self.documents(prefix, true)
+    }
+
+    /// The letters of a plain office's backup that does not list its tokens.
+    pub fn letters_of_unlisted_tokens(&self) -> Result<Vec<(String, Vec<u8>)>> {
+        if self.tokens.is_some() { Ok(Vec::new()) } else { self.documents(crate::LETTER_PREFIX, false) }
+    }
+
+    fn documents(&self, prefix: &str, of_members: bool) -> Result<Vec<(String, Vec<u8>)>> {
         let folder = self.dir.join(FOLDER);
         let db = Database::unlock(database::connect(&folder)?, &self.key)?;
         let bodies = crate::BodyFile::open(&folder, db.cipher.clone())?;
-        if db.replication()?.is_some() { db.notes(&bodies, prefix) } else { Ok(Vec::new()) }
+        if db.replication()?.is_some() == of_members { db.notes(&bodies, prefix) } else { Ok(Vec::new()) }
     }
 
     pub fn put_in_place(self) -> Result<()> {

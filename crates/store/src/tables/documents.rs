@@ -45,6 +45,10 @@ impl Document {
         if let Place::InBodies(extent) = self.place { Some(extent.bytes()) } else { None }
     }
 
+    pub fn stored_len(&self) -> u64 {
+        if let Place::InBodies(extent) = self.place { extent.len.into() } else { 0 }
+    }
+
     pub fn read(&self, bodies: &BodyFile) -> Result<Vec<u8>> {
         match &self.place {
             Place::InRow(bytes) => Ok(bytes.clone()),

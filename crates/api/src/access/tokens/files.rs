@@ -120,11 +120,6 @@ impl TokenFiles {
         Ok(tokens)
     }
 
-    /// The name and id of each.
-    pub(crate) fn owners(&self) -> Result<Vec<String>> {
-        Ok(self.all()?.into_iter().map(|token| token.owner).collect())
-    }
-
     pub(super) fn named(&self, name: &str) -> Result<Option<Token>> {
         Ok(self.record(name)?.map(|(record, stored)| Token::new(name, record, stored)))
     }
@@ -158,6 +153,11 @@ impl TokenFiles {
     pub(super) fn first_revoked(&self) -> Result<Vec<(String, Record)>> {
         let record = |name: String| Some((name.clone(), self.parse(&name, &self.revoked(&name).ok()??).ok()?));
         Ok(self.names_ending(REVOKED)?.into_iter().filter_map(record).collect())
+    }
+
+    /// The mark counts only while no token of that name works.
+    pub(super) fn mark_personal(&self, name: &str) -> Result<()> {
+        Ok(splitmesh_durable::replace(&self.path(name)?.with_extension(LEFT), Access::Private, b"")?)
     }
 
     pub(super) fn has_left(&self, name: &str) -> Result<bool> {

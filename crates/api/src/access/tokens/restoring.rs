@@ -3,12 +3,14 @@
 //! A token's file that came from a copy of the folder may have been revoked since that copy was made, and no backup need
 //! be late enough to say so. So only the very files that the office was using keep their secrets.
 
-use super::{DOCUMENT_PREFIX, Record, TokenFiles, name_of, owner_of};
+use super::{DOCUMENT_PREFIX, LEAVER_PREFIX, REVOKED_PREFIX, Record, Token, TokenFiles, name_of, owner_of};
+use crate::mail::letter::Stored;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
 use splitmesh_store::FileId;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -105,14 +107,21 @@ impl TokenFiles {
     /// Members keep them in notes, and a plain office's backup has them `listed`.
     pub fn fit_to(
         &self,
-        members_notes: impl FnOnce(&str) -> splitmesh_store::Result<Vec<(String, Vec<u8>)>>,
+        members_notes: impl Fn(&str) -> splitmesh_store::Result<Vec<(String, Vec<u8>)>>,
         listed: Option<&[String]>,
     ) -> Result<Vec<String>> {
         self.void_copies()?;
-        let noted = members_notes(DOCUMENT_PREFIX)?.into_iter().filter_map(|(name, stored)| {
-            Some(owner_of(&name, serde_json::from_slice::<Record>(&stored).ok()?.id.as_deref()))
-        });
-        let owners = Vec::from_iter(noted.chain(listed.into_iter().flatten().cloned()));
+        let token =
+            |(name, stored): (String, Vec<u8>)| Some(Token::new(&name, serde_json::from_slice(&stored).ok()?, stored));
+        let noted = Vec::from_iter(members_notes(DOCUMENT_PREFIX)?.into_iter().filter_map(token));
+        let revoked = Vec::from_iter(members_notes(REVOKED_PREFIX)?.into_iter().filter_map(token));
+        let (leavers, listed_entries) = (members_notes(LEAVER_PREFIX)?, || listed.into_iter().flatten());
+        (noted.iter().chain(&revoked).filter(|token| token.is_personal()).map(|token| &*token.name))
+            .chain(leavers.iter().map(|(name, _)| &**name))
+            .chain(listed_entries().filter_map(|entry| entry.strip_prefix(LEAVER_PREFIX)))
+            .try_for_each(|name| self.mark_personal(name))?;
+        let listed_owners = listed_entries().filter(|entry| !entry.starts_with(LEAVER_PREFIX)).cloned();
+        let owners = Vec::from_iter(noted.into_iter().map(|token| token.owner).chain(listed_owners));
         let voided = || Ok::<_, anyhow::Error>(self.all()?.into_iter().filter(|token| token.digest.is_none()));
         // A later token of the same name must not get the drafts of one that was revoked.
         for token in voided()? {
@@ -122,13 +131,39 @@ impl TokenFiles {
                 std::fs::remove_file(self.path(&token.name)?)?;
             }
         }
-        for owner in &owners {
-            if !self.path(name_of(owner))?.try_exists()? && !self.has_ended(owner)? {
-                let id = owner.split_once('.').map(|(_, id)| id.to_owned());
-                self.write(name_of(owner), &Record { id, ..Record::default() })?;
-            }
-        }
+        owners.iter().try_for_each(|owner| self.add_owner(owner))?;
         Ok(voided()?.map(|token| token.name).collect())
+    }
+
+    /// What a plain office's backup lists: each token's owner, and each name that is or was a person's.
+    pub(crate) fn to_list_in_backup(&self) -> Result<Vec<String>> {
+        let tokens = self.all()?;
+        let revoked = self.first_revoked()?.into_iter().map(|(name, record)| Token::new(&name, record, Vec::new()));
+        let mut listed = Vec::from_iter(tokens.iter().map(|token| token.owner.clone()));
+        let persons = tokens.into_iter().chain(revoked).filter(Token::is_personal).map(|token| token.name);
+        listed.extend(persons.chain(self.leavers()?).map(|name| format!("{LEAVER_PREFIX}{name}")));
+        Ok(listed)
+    }
+
+    /// For a backup from before version 0.7. Of several tokens of one name, all but the last to write were revoked.
+    pub fn add_owners_of(&self, letters: Vec<(String, Vec<u8>)>) -> Result<()> {
+        let letters = letters.into_iter().filter_map(|(_, bytes)| serde_json::from_slice::<Stored>(&bytes).ok());
+        let mut owners = Vec::from_iter(letters.filter_map(|letter| Some((letter.saved_at_ms, letter.owner?))));
+        owners.sort();
+        let latest = BTreeMap::from_iter(owners.iter().map(|(_, owner)| (name_of(owner), owner)));
+        // When an office grew, version 0.6 filed its living tokens as revoked too.
+        let revoked = if Folder::at(&self.dir).seat()?.is_some() { Vec::new() } else { self.first_revoked()? };
+        let revoked = Vec::from_iter(revoked.iter().map(|(name, it)| owner_of(name, it.id.as_deref())));
+        latest.into_values().filter(|owner| !revoked.contains(owner)).try_for_each(|owner| self.add_owner(owner))
+    }
+
+    /// With no secret, unless it is known to be revoked or its name is in use.
+    fn add_owner(&self, owner: &str) -> Result<()> {
+        if self.path(name_of(owner))?.try_exists()? || self.has_ended(owner)? {
+            return Ok(());
+        }
+        let id = owner.split_once('.').map(|(_, id)| id.to_owned());
+        self.write(name_of(owner), &Record { id, ..Record::default() })
     }
 
     fn lists(&self) -> [PathBuf; 2] {

@@ -23,6 +23,8 @@ pub const SENDING: &str = "sending";
 const ID: &str = ".id";
 /// In a job's folder while no try can have been accepted, so that it may wait for any time.
 const UNSENT: &str = ".unsent";
+/// In a job's folder from its first try: the file's size and time then.
+const VERSION: &str = ".version";
 /// The office knows a key for a day at least.
 const KEY_LIFE: Duration = Duration::from_hours(23);
 const ASK: &str = "Ask its recipient before you send it again";
@@ -97,7 +99,15 @@ impl Job {
             return Ok(true);
         }
         let fate = match &self.id {
-            Some(id) => fate_of(client, id)?,
+            Some(id) => match fate_of(client, id)? {
+                Fate::Sent(_) if self.has_changed()? => {
+                    Fate::Failed(format!("it was written to after it had been sent as {id}, which so may not be whole"))
+                }
+                Fate::Sent(_) if open_regular(&self.file).is_ok_and(|it| matches!(Lease::on(&it), Ok(None))) => {
+                    Fate::Open
+                }
+                fate => fate,
+            },
             None => self.send(client, channel, root)?,
         };
         let (path, words) = match &fate {
@@ -108,6 +118,17 @@ impl Job {
         remark!("{}", plain(&format!("{}: {words}", path.display())));
         self.remove();
         Ok(true)
+    }
+
+    /// Since its acceptance. A writer can reach it by a hard link.
+    fn has_changed(&self) -> Result<bool> {
+        let present = self.file.symlink_metadata()?;
+        Ok(match &self.version {
+            Some(sent) => *sent != Version::of(&present),
+            None => {
+                fs::read_to_string(self.dir.join(VERSION)).is_ok_and(|sent| sent != Version::of(&present).of_content())
+            }
+        })
     }
 
     fn send(&mut self, client: &Client, channel: &str, root: &Path) -> Result<Fate> {
@@ -140,6 +161,7 @@ impl Job {
         let (to, name) = (self.recipient(), name_of(&self.file));
         sync_move(&root.join("out").join(folder_of(&to)).join(&name), &self.file)?;
         if is_unsent {
+            splitmesh_durable::replace(&self.dir.join(VERSION), Access::Public, file.version.of_content().as_bytes())?;
             fs::remove_file(&unsent)?;
         }
         sync_name(&unsent)?;

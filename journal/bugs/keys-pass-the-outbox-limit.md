@@ -1,6 +1,6 @@
 # Keys pass every limit of the outbox: a token of 16 MiB fills all of it, and urgent mail is refused
 
-**Open.** Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
+Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Promise.** "`outbox_mb` counts the disk that mail takes: each body once, also a bulletin's, and its key", and "Allow for the outbox's limit" (docs/store.md). `--outbox-mb` is "The most of the outbox that its mail may take" (docs/cli.md).
 
@@ -10,6 +10,10 @@
 
 **Cause.** `Demand::judge` in `crates/protocol/src/store/accept.rs` charges only the one body. `key` in `crates/protocol/src/store/outbox.rs` then asks only for free disk, and for no limit. So does `deposit` in `crates/protocol/src/store/parcels.rs`.
 
-**Fix to try.** Charge an estimate of every recipient's key at the acceptance. Or key a bulletin only while its account and the outbox have room.
+**Fix.** The API knows the tokens' limits, so it compares each account with its own and tells the office which have passed them (`crates/api/src/outbox/excess.rs`). Those accounts' spares give up their keys, and their mail is keyed only for an office that answers. No more is sealed for a mailbox while an eighth of the outbox waits for it. The keys of a bulletin under way count against its token, and refuse nobody else's mail.
 
-**Test.** `keys_pass_the_outbox_limit.py`
+**Weighed.** Charging every key at the acceptance would refuse bulletins that 0.6 carried. Refusing a key at the limit would let one office that leaves halfway stop the bulletin for all others.
+
+**Cost.** A spare that has lost its key is shared a second time if its recipient loses it. Keys under way can still pass a limit: those of a slow or full office, or of one that leaves halfway, stay until the mail arrives or fails. Only the disk bounds them.
+
+**Test.** `keys_pass_the_outbox_limit.py` and `copies_pass_the_outbox_limit.py`

@@ -10,6 +10,10 @@
 
 **Cause.** Each recipient, channel and start has a `Queue` in memory (`crates/protocol/src/conversation/send/queue.rs`) and a tally in the store's `Backlog`, at 1.6 to 3.5 KB together. Nothing charges or limits their number.
 
-**Fix to try.** Keep only a summary of an absent or quiet recipient's queues, and load them when it answers.
+**Tried.** A set of one range no longer needs a tree, and an emptied queue gives back its buffer. The script now reads 186 MB, and 168 after a restart, against its bar of 80. What is left is the `Queue` itself, which every part of the sender reads in place.
+
+**Weighed.** A cap on the office's queues that met the bar would refuse a hub that has uncollected mail on a dozen channels at each office.
+
+**Fix to try.** Keep only a summary of an absent or quiet recipient's queues, and load them when it answers. What an offer or a parcel calls settled must then count those too, or mail would be skipped.
 
 **Test.** `queued_bulletins_take_memory.py`

@@ -57,9 +57,7 @@ impl Access {
     }
 
     pub fn payer(&self) -> Payer {
-        let Some(token) = &self.scoped else { return Payer::default() };
-        let account = account_of(&token.owner);
-        Payer { account, limit_bytes: token.scope.outbox_mb.map(|mb| mb.saturating_mul(1 << 20)), ..Payer::default() }
+        self.scoped.as_deref().map(payer_for).unwrap_or_default()
     }
 
     /// Those whose sent mail it may see and cancel. `None` for all.
@@ -118,6 +116,11 @@ impl Access {
         let refusal = || forbidden("this covers every channel, and this token opens only some");
         self.channels(way).is_none().then_some(()).ok_or_else(refusal)
     }
+}
+
+pub fn payer_for(token: &Token) -> Payer {
+    let limit_bytes = token.scope.outbox_mb.map(|mb| mb.min(1 << 40) << 20);
+    Payer { account: account_of(&token.owner), limit_bytes, ..Payer::default() }
 }
 
 /// `owner` is as in [`Access::owner`].

@@ -29,7 +29,13 @@ pub struct Staged {
 
 /// The part of the outbox that this task's mail is charged to.
 pub fn payer() -> Result<Payer> {
-    Ok(caller()?.map_or_else(Payer::default, |access| access.payer()))
+    let payer = caller()?.map_or_else(Payer::default, |access| access.payer());
+    Ok(if IS_FINISHING.try_get().unwrap_or(false) { payer.finishing() } else { payer })
+}
+
+tokio::task_local! {
+    /// See [`Payer::finishing`].
+    pub static IS_FINISHING: bool;
 }
 
 pub struct Office {

@@ -8,6 +8,7 @@ pub mod audience;
 mod batch_key;
 pub mod bulletins;
 pub mod bundles;
+pub(crate) mod excess;
 mod exposure;
 pub mod messages;
 mod old_files;

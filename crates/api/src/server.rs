@@ -83,6 +83,7 @@ impl Server {
         runtime.spawn(health::keep(api.clone()));
         runtime.spawn(health::report(api.clone()));
         runtime.spawn(room::watch(api.clone()));
+        runtime.spawn(crate::outbox::excess::watch(api.clone()));
         runtime.spawn(crate::inbox::old_pieces::join(api.clone()));
         runtime.spawn(crate::inbox::claim::stop_listening_when_idle(api.clone()));
         runtime.spawn(crate::inbox::rereading::run(api.clone()));

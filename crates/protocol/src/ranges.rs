@@ -3,27 +3,72 @@
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 /// Each range is written as its distance from the last, and its length.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Vec<(u64, u64)>", try_from = "Vec<(u64, u64)>")]
-pub struct Ranges(RangeSet<u64>);
+pub struct Ranges(Form);
+
+/// Each queue has several sets, and most have one range or none. A tree's first node alone takes 200 bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Form {
+    One {
+        start: u64,
+        end: NonZeroU64,
+    },
+    /// With no ranges, or with several.
+    Tree(Option<Box<RangeSet<u64>>>),
+}
+
+impl Default for Form {
+    fn default() -> Self {
+        Self::Tree(None)
+    }
+}
+
+impl Form {
+    fn of(Range { start, end }: Range<u64>) -> Self {
+        NonZeroU64::new(end).filter(|_| start < end).map_or(Self::Tree(None), |end| Self::One { start, end })
+    }
+
+    fn only(&self) -> Option<Range<u64>> {
+        if let Self::One { start, end } = *self { Some(start..end.get()) } else { None }
+    }
+
+    fn tree(&self) -> Option<&RangeSet<u64>> {
+        if let Self::Tree(tree) = self { tree.as_deref() } else { None }
+    }
+
+    fn edit(&mut self, edit: impl FnOnce(&mut RangeSet<u64>)) {
+        let mut tree = match std::mem::take(self) {
+            Self::Tree(Some(tree)) => tree,
+            small => Box::new(small.only().into_iter().collect()),
+        };
+        edit(&mut tree);
+        *self = if tree.len() > 1 { Self::Tree(Some(tree)) } else { Self::of(tree.first().cloned().unwrap_or(0..0)) };
+    }
+}
 
 impl Ranges {
     pub fn insert(&mut self, range: Range<u64>) {
-        if !range.is_empty() {
-            self.0.insert(range);
+        match self.0.only() {
+            _ if range.is_empty() => {}
+            _ if self.is_empty() => self.0 = Form::of(range),
+            Some(only) if range.start <= only.end && only.start <= range.end => {
+                self.0 = Form::of(only.start.min(range.start)..only.end.max(range.end));
+            }
+            _ => self.0.edit(|tree| tree.insert(range)),
         }
     }
 
     pub fn remove(&mut self, range: Range<u64>) {
-        if !range.is_empty() {
-            self.0.remove(range);
-        }
-        // An emptied B-tree keeps its root, and an office has several sets for every peer.
-        if self.0.is_empty() {
-            *self = Self::default();
+        match self.0.only() {
+            _ if range.is_empty() || self.is_empty() => {}
+            Some(only) if range.start <= only.start => self.0 = Form::of(only.start.max(range.end)..only.end),
+            Some(only) if range.end >= only.end => self.0 = Form::of(only.start..only.end.min(range.start)),
+            _ => self.0.edit(|tree| tree.remove(range)),
         }
     }
 
@@ -36,15 +81,15 @@ impl Ranges {
     }
 
     pub fn contains(&self, number: u64) -> bool {
-        self.0.contains(&number)
+        self.0.only().is_some_and(|it| it.contains(&number)) || self.0.tree().is_some_and(|it| it.contains(&number))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        matches!(self.0, Form::Tree(None))
     }
 
     pub fn range_count(&self) -> usize {
-        self.0.len()
+        self.0.tree().map_or(usize::from(!self.is_empty()), RangeSet::len)
     }
 
     /// How many numbers it holds.
@@ -53,21 +98,22 @@ impl Ranges {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.iter().cloned()
+        self.0.only().into_iter().chain(self.0.tree().into_iter().flat_map(|tree| tree.iter().cloned()))
     }
 
     pub fn within(&self, bounds: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let Range { start, end } = bounds;
-        let overlapping = (start < end).then(|| self.0.overlapping(bounds)).into_iter().flatten();
-        overlapping.map(move |range| range.start.max(start)..range.end.min(end))
+        let in_tree = self.0.tree().filter(|_| start < end).map(|tree| tree.overlapping(bounds).cloned());
+        let ranges = self.0.only().into_iter().chain(in_tree.into_iter().flatten());
+        ranges.map(move |range| range.start.max(start)..range.end.min(end)).filter(|range| !range.is_empty())
     }
 
     pub fn last(&self) -> Option<Range<u64>> {
-        self.0.last().cloned()
+        self.0.only().or_else(|| self.0.tree()?.last().cloned())
     }
 
     pub fn first(&self) -> Option<u64> {
-        self.0.first().map(|range| range.start)
+        self.iter().next().map(|range| range.start)
     }
 
     pub fn first_from(&self, from: u64) -> Option<u64> {
@@ -76,7 +122,7 @@ impl Ranges {
 
     /// One past the highest number, or zero.
     pub fn end(&self) -> u64 {
-        self.0.last().map_or(0, |range| range.end)
+        self.last().map_or(0, |range| range.end)
     }
 
     /// Takes time in proportion to the ranges of `self`, and of the result.
@@ -86,7 +132,9 @@ impl Ranges {
 
     /// Takes time in proportion to the ranges of `self`, and of the result.
     pub fn difference(&self, other: &Self) -> Self {
-        self.0.iter().flat_map(|range| other.0.gaps(range)).collect()
+        let mut rest = self.clone();
+        self.iter().flat_map(|range| other.within(range)).for_each(|common| rest.remove(common));
+        rest
     }
 
     /// As many ranges from `from` on as `room` allows, and where the first one left out starts.
@@ -114,7 +162,9 @@ impl Ranges {
 
 impl FromIterator<Range<u64>> for Ranges {
     fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
-        Self(ranges.into_iter().filter(|range| !range.is_empty()).collect())
+        let mut all = Self::default();
+        ranges.into_iter().for_each(|range| all.insert(range));
+        all
     }
 }
 
@@ -181,6 +231,31 @@ mod tests {
         assert_eq!(ranges.steps(), [(3, 4), (2, 1)]);
         assert_eq!(minicbor::decode::<Ranges>(&minicbor::to_vec(&ranges).unwrap()).unwrap(), ranges);
         assert!(Ranges::try_from(vec![(u64::MAX, 1)]).is_err());
+    }
+
+    #[test]
+    fn ranges_agree_with_a_plain_set_as_they_change_form() {
+        let (mut rng, mut ranges, mut plain) = (fastrand::Rng::with_seed(1), Ranges::default(), [false; 12]);
+        for _ in 0..20_000 {
+            let (range, adds, before) = (rng.u64(..=12)..rng.u64(..=12), rng.bool(), ranges.clone());
+            if adds {
+                ranges.insert(range.clone())
+            } else {
+                ranges.remove(range.clone())
+            }
+            range.clone().for_each(|number| plain[number as usize] = adds);
+            let numbers = Vec::from_iter((0..12).filter(|number| plain[*number as usize]));
+            assert_eq!(Vec::from_iter(ranges.iter().flatten()), numbers);
+            assert_eq!(ranges, Ranges::from_iter(numbers.iter().copied()));
+            assert!((0..12).all(|number| ranges.contains(number) == plain[number as usize]));
+            assert_eq!(
+                (ranges.first(), ranges.end()),
+                (numbers.first().copied(), numbers.last().map_or(0, |it| it + 1))
+            );
+            assert_eq!(ranges.range_count(), numbers.chunk_by(|a, b| a + 1 == *b).count());
+            assert!(adds || before.difference(&range.into()) == ranges);
+        }
+        assert_eq!(size_of::<Ranges>(), 16);
     }
 
     #[test]

@@ -134,7 +134,15 @@ impl Commit<'_> {
             self.put_record(RecordKey::Replication, None)?;
             self.put_record(RecordKey::Members, None)?;
         }
+        // Its refusal tells a worker that the lease is over.
+        if matches!(command, Command::ExtendLeases(_)) && self.has_unstored_lapse() {
+            self.keep_time();
+        }
         self.apply_in(self.context(), command)
+    }
+
+    pub(crate) fn has_unstored_lapse(&self) -> bool {
+        self.store.next_lease_end().is_some_and(|end| end <= self.now)
     }
 
     pub(crate) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {

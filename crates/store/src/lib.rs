@@ -77,7 +77,7 @@ pub use replica::syncer::Syncer;
 pub use tables::documents::{DISPATCH_PREFIX, DocumentEdit, FILE_PREFIX, LETTER_PREFIX, REMOVED_PREFIX};
 pub use tables::failures::Failures;
 pub use tables::files::staged_name;
-pub use tables::keys::{ResumableHasher, RetryKeyHasher, among, retry_key, with_name};
+pub use tables::keys::{ResumableHasher, RetryKeyHasher, among, as_part_of, retry_key, with_name};
 pub use tables::old_pieces::{OLD_PIECE_TYPE, OldFile, OldPiece};
 pub use tables::rows::{InboxRow, LedgerRow, Owner, Replication, SentRow, Stage, Totals};
 pub use tables::times::{Fate, Progressed, Times};
@@ -144,6 +144,8 @@ pub struct Store {
     checkpointed: u64,
     /// The database's log may still have them.
     has_erased_rows: bool,
+    /// When a plain office's leases run out. The running time must be stored then, or a crash would revive them.
+    lease_ends: BTreeMap<store::LeaseKey, splitmesh_protocol::Time>,
     doubt: Option<commit::Doubt>,
     /// `None` until it has looked.
     has_ballast: Option<bool>,
@@ -168,6 +170,10 @@ impl Store {
     /// The bytes of queued mail that has no key yet.
     pub fn to_key(&self) -> u64 {
         self.usage.to_key()
+    }
+
+    pub fn footprint(&self) -> splitmesh_protocol::store::Footprint {
+        self.usage.footprint()
     }
 
     /// The rows of the outbox whose content has been released.

@@ -167,6 +167,7 @@ impl Store {
             packing: Default::default(),
             checkpointed: totals.commits,
             was_alone: None,
+            lease_ends: Default::default(),
             has_erased_rows: totals.header.start.is_some_and(|last| !last.stopped_cleanly),
             doubt: None,
             has_ballast: None,

@@ -320,6 +320,7 @@ impl Tables for Commit<'_> {
 
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
         self.note_effect(&(key, lease));
+        self.store.note_lease(key, lease);
         self.put_record(RecordKey::Lease(key.clone()), lease.map(|lease| Record::Lease(key.clone(), lease.clone())))
     }
 

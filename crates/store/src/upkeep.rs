@@ -21,6 +21,7 @@ const WIPE_WITHIN: Duration = Duration::from_secs(30);
 const PRUNE_WITH_OUTBOX: Duration = Duration::from_secs(60);
 /// Between steps of packing and forgetting, so that they leave most of the thread to messages.
 const PRUNE_PAUSE: Duration = Duration::from_millis(8);
+const LEASE_PAUSE: Duration = Duration::from_secs(1);
 const PRUNE_IDLE: Duration = Duration::from_secs(3600);
 /// While senders may be waiting for room, which another program can free.
 const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
@@ -132,12 +133,14 @@ impl Upkeep {
     }
 
     fn prune_at(&self, store: &Store) -> Time {
-        self.pruned_at
-            + match store.totals().header.outbox_messages {
-                _ if self.has_more_to_prune || store.has_spans_to_pack() => PRUNE_PAUSE,
-                0 => PRUNE_IDLE,
-                _ => PRUNE_WITH_OUTBOX,
-            }
+        let pause = match store.totals().header.outbox_messages {
+            _ if self.has_more_to_prune || store.has_spans_to_pack() => PRUNE_PAUSE,
+            0 => PRUNE_IDLE,
+            _ => PRUNE_WITH_OUTBOX,
+        };
+        // A disk that fails is not tried without a pause.
+        let for_lease = store.next_lease_end().map_or(Time::MAX, |end| end.max(self.pruned_at + LEASE_PAUSE));
+        for_lease.min(self.pruned_at + pause)
     }
 
     /// Stores the running time, and prunes by it.

@@ -1,4 +1,3 @@
-# Expected to fail at times: goes in part
 """docs/page.md: only "a letter of over 12 MiB can run out of room part way".
 
 A link with 12 MiB of the outbox, all free, sends files of 2 and 9 MiB. The letter must go whole, or stay a draft.

@@ -1,4 +1,3 @@
-# Expected to fail: its text is accepted without its file
 """docs/page.md: only "a letter of over 12 MiB can run out of room part way".
 
 The empty outbox has 10 MiB for a recipient, and a personal link sends a text with a file of 9 MiB. The letter must go

@@ -1,4 +1,3 @@
-# Expected to fail: a lease that had lapsed holds its mail again
 """A worker dies, and its lease lapses at an idle office, so that `extend` gives 409. The office is killed and started.
 
 --control: it is not.

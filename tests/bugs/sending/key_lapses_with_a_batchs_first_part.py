@@ -1,4 +1,3 @@
-# Expected to fail: `?key=` lists nothing for a batch with unsettled mail
 """A batch's first message is collected, and its second stays in the inbox. The sender sleeps for 27 hours.
 
 --control: for 20.

@@ -279,7 +279,8 @@ impl Tokens {
         if check_name(channel).is_err() {
             return Ok(false);
         }
-        if let Some(token) = self.named_unless_damaged(channel)? {
+        // A restore may have left a token only its name.
+        if let Some(token) = self.named_unless_damaged(channel)?.filter(|it| it.digest.is_some() || it.is_personal()) {
             return Ok(token.is_personal());
         }
         let has_left = match &self.home {
@@ -296,6 +297,10 @@ impl Tokens {
 
     /// The [`Token::owner`] of each that has not been revoked. It fails if any cannot be read.
     pub(crate) fn owners(&self) -> Result<Vec<String>> {
+        self.all()?.map(|token| Ok(token?.owner)).collect()
+    }
+
+    pub(crate) fn all(&self) -> Result<impl Iterator<Item = Result<Token>>> {
         let names: BTreeSet<String> = match &self.home {
             Home::Files(files) => files.names()?,
             Home::Replica(reader) => {
@@ -303,7 +308,7 @@ impl Tokens {
                 documents.iter().map(|name| name[DOCUMENT_PREFIX.len()..].to_owned()).collect()
             }
         };
-        names.iter().filter_map(|name| self.named(name).transpose()).map(|token| Ok(token?.owner)).collect()
+        Ok(names.into_iter().filter_map(|name| self.named(&name).transpose()))
     }
 
     /// A stranger must not learn from a lasting error that the name exists.

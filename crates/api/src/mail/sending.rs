@@ -6,6 +6,7 @@ use super::state::{Mail, MailApp, conflict, to_the_end};
 use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
 use crate::http::params::{self, Named};
+use crate::office::IS_FINISHING;
 use crate::outbox::bulletins;
 use crate::outbox::send::{Options, admit, blank_draft_for};
 use crate::outbox::staging::{PIECE, Staging, abandon, as_passing};
@@ -159,7 +160,7 @@ impl<'a> Plan<'a> {
     /// Asks the store about a letter of several commits, before the first. A long one may wait for room between its
     /// parts, so it is refused only for a part that can never fit.
     async fn check_room(&self, mail: &Mail, access: &Access) -> Result<()> {
-        if self.batch(0).0.end == self.slices.len() {
+        if !self.has_several_commits() {
             return Ok(());
         }
         let blank = self.blank(mail, access, 0)?;
@@ -185,6 +186,10 @@ impl<'a> Plan<'a> {
             }
             answer => answer,
         }
+    }
+
+    fn has_several_commits(&self) -> bool {
+        self.batch(0).0.end < self.slices.len()
     }
 
     /// The slices from `first` on that fit in one commit, and their bytes. A large file goes by itself.
@@ -387,8 +392,13 @@ async fn dispatch(
         mail.write_letter(id, edits.chain(mark_original(mail, access, plan, true)?).collect()).await?;
     }
     drop(writing);
+    // Its room is checked once, for all of it. Its own first parts or their keys must not then take that room.
+    let goes_whole = dispatch.messages.is_empty() && plan.has_several_commits() && plan.bytes() <= BATCH_BYTES;
+    let _turn = OptionFuture::from(goes_whole.then(|| mail.finishing.lock())).await;
     while !dispatch.is_complete() {
-        if let Err(error) = plan.accept_batch(mail, access, &mut dispatch).await.map_err(as_passing) {
+        let is_finishing = goes_whole && !dispatch.messages.is_empty();
+        let accepting = IS_FINISHING.scope(is_finishing, plan.accept_batch(mail, access, &mut dispatch));
+        if let Err(error) = accepting.await.map_err(as_passing) {
             let is_refusal = !matches!(error.error, Code::Busy | Code::OutcomeUnknown | Code::Internal);
             if is_refusal && is_first_try && dispatch.messages.is_empty() {
                 let _writing = mail.writing.lock().await;

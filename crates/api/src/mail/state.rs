@@ -31,6 +31,8 @@ pub struct Mail {
     pub tenures: Tenures,
     /// Held from reading a document to writing what follows from it.
     pub writing: tokio::sync::Mutex<()>,
+    /// Held for a letter whose later commits pass the outbox's limits, so that only one does at a time.
+    pub finishing: tokio::sync::Mutex<()>,
     /// The letters whose messages are being accepted.
     pub accepting: Mutex<BTreeSet<String>>,
     /// A sweep holds it for long, so take it only with `writing` held.
@@ -47,6 +49,7 @@ impl Mail {
             lists: Semaphore::new(LISTS_AT_ONCE),
             tenures: Tenures::default(),
             writing: Default::default(),
+            finishing: Default::default(),
             accepting: Mutex::default(),
             countdowns: Mutex::default(),
         }

@@ -1,5 +1,5 @@
-//! One idempotency key for a whole batch. Each part is filed under a key of its own, which lapses with its message, and any
-//! of those answers for all.
+//! One idempotency key for a whole batch. Each part is filed under a key of its own, and any of those answers for all.
+//! Each lapses with its message, but the first only with the last of them.
 
 use super::send;
 use crate::Api;
@@ -8,7 +8,7 @@ use crate::types::Code;
 use splitmesh_node::runtime::Failure;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Draft, Refusal, RetryKey};
-use splitmesh_store::{Filter, SentRow, among};
+use splitmesh_store::{Filter, SentRow, among, as_part_of};
 
 /// What a key in force has sent, with that message's fingerprint.
 pub type FirstUse = Option<(MessageId, RetryKey)>;
@@ -60,7 +60,7 @@ pub fn bind(drafts: &mut [Draft], first_uses: &[FirstUse]) {
         draft.retry = draft.retry.map(|own| match among(own, &count.to_be_bytes()) {
             earlier if first.is_some_and(|(_, first)| has_same_content(earlier, first)) => earlier,
             _ if count == 1 => own,
-            _ => among(own, digest.as_bytes()),
+            _ => as_part_of(own, digest),
         });
     }
 }

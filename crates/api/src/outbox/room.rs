@@ -74,7 +74,7 @@ impl OutboxRoom {
         }
     }
 
-    fn limits(&self, office: &Office) -> Amount {
+    pub fn limits(&self, office: &Office) -> Amount {
         let of_members = office.peers.as_ref().map(|peers| *peers.limits.lock());
         of_members.map_or(self.own_limits, |limits| Amount { messages: limits.messages, bytes: limits.bytes })
     }

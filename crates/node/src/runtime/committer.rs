@@ -79,6 +79,7 @@ impl Committer {
 
     /// Fails only if the office's own command meets damage, since the office cannot go on without that command.
     fn run(&mut self, requests: &Receiver<Vec<Request>>) -> Result<()> {
+        self.store.note_stored_leases();
         let is_clean = loop {
             self.signals.note_usage(&self.store);
             if self.signals.gauge.lock().replace(self.store.gauge()).is_none() {

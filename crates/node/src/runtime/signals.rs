@@ -4,7 +4,7 @@ use super::outcomes::Outcomes;
 use super::request::{Answer, Failure};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
-use splitmesh_protocol::store::{Admission, Change, KeySize, Refusal};
+use splitmesh_protocol::store::{Admission, Change, Footprint, KeySize, Refusal};
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
 use splitmesh_store::{Error, Gauge, Progressed, Store};
@@ -70,6 +70,7 @@ pub struct Signals {
     pub to_key: AtomicU64,
     /// The rows of the outbox that count against no limit on messages.
     pub released_rows: AtomicU64,
+    pub footprint: watch::Sender<Footprint>,
     /// As [`KeySize::percent_now`].
     pub key_percent: AtomicU64,
     /// A plain office's. The driver takes it away to have the committer report the inbox's room afresh.
@@ -101,6 +102,7 @@ impl Signals {
             stall: watch::Sender::new(None),
             to_key: AtomicU64::new(0),
             released_rows: AtomicU64::new(0),
+            footprint: watch::Sender::default(),
             key_percent: AtomicU64::new(0),
             gauge: Mutex::default(),
             may_hold_commands: AtomicBool::new(false),
@@ -114,6 +116,7 @@ impl Signals {
     pub fn note_usage(&self, store: &Store) {
         self.to_key.store(store.to_key(), Relaxed);
         self.released_rows.store(store.released_rows(), Relaxed);
+        self.footprint.send_if_modified(|known| std::mem::replace(known, store.footprint()) != *known);
     }
 
     /// The disk to set aside for the keys of all queued mail, and of so many `more` bytes.

@@ -58,6 +58,9 @@ pub(crate) struct Headroom {
     pub may_speculate: bool,
     /// One conversation at a time holds mail in memory to seal it.
     pub may_seal: bool,
+    /// By priority: too many sealed copies wait for the peer's mailbox.
+    pub mailbox_is_behind: [bool; 3],
+    pub past_limit: crate::store::AccountMask,
     /// The office is fetching from its mailbox.
     pub is_fetching: bool,
     /// The deadlines of messages up to this order are in network time.

@@ -223,7 +223,8 @@ impl Depositor {
 
     /// The streams of one priority take turns. Within one, the oldest queue goes first.
     fn next_to_deposit<'a>(&self, cx: &Context, outbox: &'a Outbox) -> Option<&'a Queue> {
-        Priority::ALL.into_iter().find_map(|priority| {
+        let open = Priority::ALL.into_iter().zip(cx.room.mailbox_is_behind).filter(|(_, is_behind)| !is_behind);
+        open.map(|(priority, _)| priority).find_map(|priority| {
             let own = || mail_of(outbox, priority);
             let (pace, on_their_way) = (&self.paces[priority as usize], own().map(Queue::depositing).sum());
             let has_arrived = |old: &Queue| !old.has_pending() && old.to_deposit().is_empty();

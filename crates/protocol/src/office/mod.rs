@@ -70,6 +70,7 @@ pub struct Office {
     outbound: outbound::Outbound,
     stock_memory: stock_memory::StockMemory,
     is_budget_spent: bool,
+    excess: crate::store::Excess,
     witnesses: witnesses::Witnesses,
     is_stopping: bool,
     planner: Planner,

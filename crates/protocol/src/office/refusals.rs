@@ -1,7 +1,9 @@
-//! Has the office ask after its delivered mail when new mail is refused for the room that this takes.
+//! What the office does about a lack of room: it asks after its delivered mail, erases keys, and makes no more.
 
 use super::Office;
-use crate::store::Refusal;
+use crate::store::{Excess, Refusal};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Priority;
 
 impl Office {
     pub(super) fn on_refusal(&mut self, refusal: &Refusal) {
@@ -21,6 +23,18 @@ impl Office {
         for peer in peers {
             self.wake(peer, |it, cx| it.on_mail_refused(cx));
         }
+    }
+
+    /// Each call has a further batch of keys erased.
+    pub fn set_excess(&mut self, excess: Excess) {
+        self.excess = excess;
+        self.agenda.wake_all(self.conversations.peers());
+    }
+
+    pub(super) fn mailbox_is_behind(&self, peer: OfficeId) -> [bool; 3] {
+        let behind = &self.excess.mailboxes;
+        let mailbox = if behind.is_empty() { None } else { self.links.roster().mailbox(peer).map(|it| it.office()) };
+        Priority::ALL.map(|priority| mailbox.is_some_and(|mailbox| behind.contains(&(mailbox, priority))))
     }
 
     /// A key can outgrow the room that was set aside for it. A spare needs its own only to be sent again, and can then get another.

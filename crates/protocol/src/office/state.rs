@@ -110,6 +110,7 @@ impl Office {
             resuming: Resuming::default(),
             stock_memory: StockMemory::new(if config.key_ahead { stock } else { [0; 2] }),
             is_budget_spent: false,
+            excess: Default::default(),
             witnesses: Witnesses::new(&stored.header),
             is_stopping: false,
             planner: Planner::default(),
@@ -184,6 +185,8 @@ impl Office {
                 && self.links.rules_are_confirmed(self.now)
                 && (self.lineage.highest_epoch.is_some() || is_planted(Bug::RulesNeedNoWitness)),
             may_seal: self.mailroom.may_seal(peer),
+            mailbox_is_behind: self.mailbox_is_behind(peer),
+            past_limit: self.excess.accounts,
             stamped_up_to: self.deadlines.stamps.stamped_up_to(),
             is_stopping: self.is_stopping,
             is_fetching: self.mailroom.is_fetching(self.now),

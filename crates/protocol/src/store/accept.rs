@@ -146,10 +146,12 @@ impl Demand {
         tables: &mut T,
         context: &Context,
     ) -> Result<Result<Vec<QueueId>, Refusal>, T::Error> {
+        let has_limits = !self.payer.is_finishing() || tables.replays_earlier_version();
         let Self { payer: Payer { account, limit_bytes, .. }, is_urgent, spares, bytes, to_key, by_recipient } = self;
         let (header, limits, mut giving_way) = (*tables.header(), context.limits, Vec::new());
-        let exceeds =
-            |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
+        let exceeds = |used: u64, limit: u64| {
+            has_limits && used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 })
+        };
         let messages: u64 = by_recipient.values().map(|(amount, _)| amount.messages).sum();
         let own_limit = if account == Account::OFFICE { limits.bytes } else { limit_bytes.unwrap_or(limits.bytes / 2) };
         if exceeds(bytes, own_limit.min(limits.bytes))
@@ -164,9 +166,11 @@ impl Demand {
                 return Ok(Err(Refusal::AccountFull { by_bytes }));
             }
         }
+        // They count against their own token, and go once they have arrived. Until then they shut nobody else out.
+        let passing = if tables.replays_earlier_version() { 0 } else { tables.usage().bulletin_keys() };
         if exceeds(tables.usage().messages() + messages, limits.messages)
             || exceeds(header.outbox_messages + messages, OutboxUsage::most_rows(limits.messages))
-            || exceeds(header.outbox_bytes + bytes, limits.bytes)
+            || exceeds(header.outbox_bytes.saturating_sub(passing) + bytes, limits.bytes)
         {
             return Ok(Err(Refusal::OutboxFull));
         }

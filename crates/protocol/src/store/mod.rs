@@ -59,5 +59,5 @@ pub use tables::{Inconsistent, Tables};
 pub(crate) use unfinished::Fit;
 pub use unfinished::Unfinished;
 pub use uploads::{MOST_PIECES, Staged, Successor, Upload, UploadId};
-pub use usage::{Account, Amount, Author, Charge, KeySize, OutboxUsage, Payer, to_key};
+pub use usage::{Account, AccountMask, Amount, Author, Charge, Excess, Footprint, KeySize, OutboxUsage, Payer, to_key};
 pub use watermark::{Floor, Tally, Watermark};

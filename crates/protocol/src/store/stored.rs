@@ -45,6 +45,7 @@ pub struct StoredQueue {
     pub seqs: SeqBounds,
     /// Of all that it has had.
     pub longest_body: u32,
+    pub accounts: super::AccountMask,
     /// When the oldest that was undelivered was accepted, in milliseconds since 1970.
     pub pending_since_ms: Option<std::num::NonZeroU64>,
     /// The order of one of its messages, which places it among the other queues of its stream.
@@ -107,6 +108,7 @@ impl StoredQueue {
     pub(crate) fn add(&mut self, message: &Outgoing) {
         let position = message.position..message.position + 1;
         (self.order, self.longest_body) = (message.order, self.longest_body.max(message.body_len));
+        self.accounts.add(super::usage::account_of(message));
         if message.keyed {
             self.keyed_below = self.keyed_below.max(position.end);
         } else {

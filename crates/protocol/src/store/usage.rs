@@ -1,9 +1,11 @@
 //! What the outbox's messages take of the disk, and whose they are. A start works it out from the rows.
 
-use super::{Outgoing, Upload, UploadId};
+use super::{Carriage, Outgoing, Upload, UploadId};
 use crate::Time;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Priority;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Whose part of the outbox a message takes. Each scoped token has a number of its own.
@@ -28,6 +30,49 @@ impl Account {
     }
 }
 
+/// Some accounts, and by chance a few more. It is small enough for every queue to have one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountMask(u32);
+
+impl AccountMask {
+    const ALL: Self = Self(u32::MAX);
+
+    pub(super) fn add(&mut self, account: Account) {
+        self.0 |= 1 << if account <= Account::MAILBOX { account.0 } else { 2 + account.0 % 30 };
+    }
+
+    pub fn meets(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+}
+
+/// The bytes that grow after mail has been accepted, since keys and sealed copies come later.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    pub accounts: BTreeMap<Account, u64>,
+    copies: BTreeMap<(OfficeId, Priority), u64>,
+}
+
+/// What has outgrown its limit. Refusing a key could stop accepted mail for good, so the office holds back instead.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Excess {
+    /// Their spares give up their keys, and their mail is keyed only for a recipient that answers.
+    pub accounts: AccountMask,
+    /// No more mail is sealed for these until they have taken some of what waits.
+    pub mailboxes: BTreeSet<(OfficeId, Priority)>,
+}
+
+impl Footprint {
+    pub fn excess(&self, limit: u64, limit_of: impl Fn(Account) -> u64) -> Excess {
+        let mut accounts =
+            if self.accounts.values().sum::<u64>() > limit { AccountMask::ALL } else { AccountMask::default() };
+        let past_limit = self.accounts.iter().filter(|(account, bytes)| **bytes > limit_of(**account));
+        past_limit.for_each(|(account, _)| accounts.add(*account));
+        let mailboxes = self.copies.iter().filter(|(_, bytes)| **bytes > limit / 8).map(|(line, _)| *line).collect();
+        Excess { accounts, mailboxes }
+    }
+}
+
 /// The name of the token that a message was sent under. The default is the office's own, or one that is not known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Author(pub u64);
@@ -40,6 +85,17 @@ pub struct Payer {
     pub limit_bytes: Option<u64>,
     /// The draft has the same body as the one before it, and the two are stored as one.
     pub repeats_body: bool,
+}
+
+impl Payer {
+    /// For the rest of a letter that had room as a whole, and whose start has been accepted. No limit refuses it.
+    pub fn finishing(self) -> Self {
+        Self { limit_bytes: Some(u64::MAX), ..self }
+    }
+
+    pub(super) fn is_finishing(self) -> bool {
+        self.limit_bytes == Some(u64::MAX)
+    }
 }
 
 /// What a message is counted for, besides its length.
@@ -78,6 +134,9 @@ pub struct OutboxUsage {
     unkeyed_sharers: Arc<BTreeMap<u64, u32>>,
     unkeyed_copies: u64,
     to_key: u64,
+    /// The sealed copies of this office's mail, by mailbox.
+    copies: BTreeMap<(OfficeId, Priority), u64>,
+    bulletin_keys: u64,
 }
 
 impl OutboxUsage {
@@ -94,6 +153,27 @@ impl OutboxUsage {
 
     pub fn bytes(&self) -> u64 {
         self.accounts.values().map(|amount| &amount.bytes).chain(self.staged.values()).sum()
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let accounts = self.accounts.keys().chain(self.staged.keys()).map(|it| (*it, self.of(*it).bytes)).collect();
+        Footprint { accounts, copies: self.copies.clone() }
+    }
+
+    /// The keys of the bulletins that are under way, of which one body can have thousands.
+    pub(super) fn bulletin_keys(&self) -> u64 {
+        self.bulletin_keys
+    }
+
+    fn book_transit(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
+        if message.charge.shared_body.is_some() && !message.is_spare() {
+            self.bulletin_keys = change(self.bulletin_keys, message.charge.key_len.into());
+        }
+        if matches!(message.carriage, Carriage::CopyOf(..)) {
+            let line = (message.id.to, message.stream.priority());
+            let bytes = change(self.copies.remove(&line).unwrap_or(0), message.body_len.into());
+            self.copies.extend((bytes > 0).then_some((line, bytes)));
+        }
     }
 
     /// `None` for one that has gone.
@@ -140,6 +220,7 @@ impl OutboxUsage {
         if message.charge.is_released {
             return;
         }
+        self.book_transit(message, u64::saturating_add);
         self.unkeyed_copies += unkeyed_copy_len(message);
         self.to_key += self.count_to_key(message, |sharers| *sharers += 1);
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
@@ -152,6 +233,7 @@ impl OutboxUsage {
         if message.charge.is_released {
             return;
         }
+        self.book_transit(message, u64::saturating_sub);
         self.unkeyed_copies -= unkeyed_copy_len(message);
         self.to_key -= self.count_to_key(message, |sharers| *sharers -= 1);
         let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
@@ -216,6 +298,6 @@ fn unkeyed_copy_len(message: &Outgoing) -> u64 {
     if is_own_parcel && !message.keyed { message.body_len.into() } else { 0 }
 }
 
-fn account_of(message: &Outgoing) -> Account {
+pub(super) fn account_of(message: &Outgoing) -> Account {
     if message.carriage.held_for().is_some() { Account::MAILBOX } else { message.charge.account }
 }

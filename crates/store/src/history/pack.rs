@@ -75,10 +75,13 @@ impl Commit<'_> {
         let Some(rows) = unless_damaged(super::rows(&self.store.db, span))? else {
             return self.replace_block(span, &Index::new(), &[]).map(|()| 0);
         };
-        let mut kept = Vec::new();
-        if rows.iter().any(|row| row.changed > cutoff) {
+        // The key of a batch can outlast its first message's time.
+        let keyed: Vec<u64> =
+            self.store.db.numbers("SELECT ord FROM keys WHERE ord BETWEEN ? AND ?", orders(span).into_inner())?;
+        let (stays, mut kept) = (|row: &crate::SentRow| row.changed > cutoff || keyed.contains(&row.order), Vec::new());
+        if rows.iter().any(stays) {
             kept = super::messages(&self.store.db, span)?;
-            kept.retain(|message| message.row.changed > cutoff);
+            kept.retain(|message| stays(&message.row));
         }
         self.replace_block(span, &index_rows(&rows), &kept)?;
         self.execute("DELETE FROM runs WHERE last < coalesce((SELECT min(span) FROM history) * ?, last + 1)", [SPAN])?;

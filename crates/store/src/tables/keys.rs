@@ -9,6 +9,8 @@ pub use resumable::ResumableHasher;
 
 use crate::cipher::{ColumnKey, shorten};
 use crate::database::{Database, blob, for_each, misfiled};
+use crate::error::unless_damaged;
+use crate::history::{self, SPAN};
 use crate::{Error, Reader, Result, SentRow};
 use splitmesh_protocol::store::RetryKey;
 use splitmesh_protocol::{MessageId, Time};
@@ -58,6 +60,11 @@ pub fn among(retry: RetryKey, batch: &[u8]) -> RetryKey {
     RetryKey { fingerprint: shorten(*fingerprint.as_bytes()), ..retry }
 }
 
+/// All parts of a batch under one key get the same fingerprint, by which the store knows them.
+pub fn as_part_of(retry: RetryKey, batch: blake3::Hash) -> RetryKey {
+    RetryKey { fingerprint: shorten(*batch.as_bytes()), ..retry }
+}
+
 /// Puts a hash of the recipient's name into the end of the fingerprint, which a repeat need not match.
 pub fn with_name(mut retry: RetryKey, name: &str) -> RetryKey {
     let mut hash = blake3::Hasher::new().update(&retry.key).update(name.as_bytes()).finalize_xof();
@@ -97,11 +104,57 @@ pub fn insert_row(db: &Database, order: u64, key: [u8; 16], row: &[u8]) -> Resul
     db.change("REPLACE INTO keys VALUES (?, ?, ?)", (order, prefix(db, key), row)).map(drop)
 }
 
+fn keeps_key(message: &SentRow, now: Time) -> bool {
+    !message.progress.is_settled() || HOUR * hour_of(message.changed) + RETRY_WINDOW > now
+}
+
+/// The order and fingerprint of the key that `sql` finds. `None` also if it is damaged.
+fn fingerprint_by(db: &Database, sql: &str, order: u64) -> Result<Option<(u64, Vec<u8>)>> {
+    let rows: Vec<Vec<u8>> = unless_damaged(db.numbers(sql, [order]))?.unwrap_or_default();
+    let key = rows.first().and_then(|row| db.cipher.unseal::<(u64, [u8; 16], [u8; 16])>(row, WHAT).ok());
+    Ok(key.map(|(order, _, fingerprint)| (order, fingerprint[..RetryKey::CONTENT_LEN].to_vec())))
+}
+
+/// A batch's first part has the client's own key, so that lasts as long as any other part's.
+pub fn is_kept_for_its_batch(db: &Database, order: u64, now: Time) -> Result<bool> {
+    const BEFORE: &str = "SELECT row FROM keys WHERE ord < ? ORDER BY ord DESC LIMIT 1";
+    const AFTER: &str = "SELECT row FROM keys WHERE ord > ? ORDER BY ord LIMIT 1";
+    let Some((_, own)) = fingerprint_by(db, "SELECT row FROM keys WHERE ord = ?", order)? else { return Ok(false) };
+    let (mut block, mut accepted_at) = (Vec::<SentRow>::new(), None);
+    let mut message = |order: u64| {
+        if let Some(row) = unless_damaged(db.sent_by_order(order))?.flatten() {
+            return Ok(Some(SentRow::from(row)));
+        }
+        if block.first().is_none_or(|row| row.order / SPAN != order / SPAN) {
+            block = unless_damaged(history::rows(db, order / SPAN))?.unwrap_or_default();
+        }
+        Result::Ok(block.iter().find(|row| row.order == order).cloned())
+    };
+    let mut sibling = |sql, from| {
+        let Some((other, _)) = fingerprint_by(db, sql, from)?.filter(|(_, it)| *it == own) else { return Ok(None) };
+        if accepted_at.is_none() {
+            accepted_at = message(order)?.map(|first| first.accepted_at);
+        }
+        // The same batch may have been sent again after its key had lapsed.
+        Result::Ok(message(other)?.filter(|other| Some(other.accepted_at) == accepted_at))
+    };
+    if sibling(BEFORE, order)?.is_some() {
+        return Ok(false);
+    }
+    let mut last = order;
+    while let Some(part) = sibling(AFTER, last)? {
+        if keeps_key(&part, now) {
+            return Ok(true);
+        }
+        last = part.order;
+    }
+    Ok(false)
+}
+
 /// The message that first came with this key, and the fingerprint of its bytes. The answer is the same whether or not
 /// the keys that have expired by `now` have been deleted yet.
 pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(MessageId, [u8; 16])>> {
     let (wanted, mut found, mut is_lost) = (prefix(db, key), None, false);
-    let counts = |row: &SentRow| !row.progress.is_settled() || HOUR * hour_of(row.changed) + RETRY_WINDOW > now;
     let sql = "SELECT row, ord FROM keys INDEXED BY keys_by_prefix WHERE prefix IS ?";
     for filed_under in [Some(wanted), None] {
         let mut select = db.prepare_cached(sql)?;
@@ -121,12 +174,13 @@ pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(Mess
                     let message = db
                         .sent_or_settled(order)?
                         .ok_or_else(|| Error::lost(format!("the message of {WHAT} is missing")))?;
-                    found = counts(&message).then_some((message.id, fingerprint));
+                    let is_in_force = keeps_key(&message, now) || is_kept_for_its_batch(db, order, now)?;
+                    found = is_in_force.then_some((message.id, fingerprint));
                 }
             } else if unfiled(db, row)
                 .is_none_or(|(_, columns, low, high)| (low..=high).contains(&prefix_under(columns, key)))
             {
-                is_lost |= db.sent_or_settled(filed_at)?.as_ref().is_some_and(counts);
+                is_lost |= db.sent_or_settled(filed_at)?.is_some_and(|message| keeps_key(&message, now));
             }
         }
     }

@@ -3,7 +3,8 @@
 use super::rows::{Record, RecordKey};
 use crate::database::Database;
 use crate::error::unless_damaged;
-use crate::{Reader, Result};
+use crate::{Reader, Result, Store};
+use splitmesh_protocol::Time;
 use splitmesh_protocol::store::{DecidedClaims, Decision, Lease, LeaseKey};
 
 impl Database {
@@ -37,6 +38,25 @@ impl Database {
             Some(Record::DecidedClaims(_, claims)) => claims,
             _ => DecidedClaims::default(),
         })
+    }
+}
+
+impl Store {
+    pub(crate) fn note_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) {
+        match lease.filter(|it| it.incarnation == Lease::LASTING && !self.is_replica()).and_then(|it| it.until) {
+            Some(until) => self.lease_ends.insert(key.clone(), until),
+            None => self.lease_ends.remove(key),
+        };
+    }
+
+    /// Those from before this start. Damage is left for whoever needs the lease.
+    pub fn note_stored_leases(&mut self) {
+        self.db.leases().iter().flatten().for_each(|(key, lease)| self.note_lease(key, Some(lease)));
+    }
+
+    /// The first that lies beyond the stored running time.
+    pub(crate) fn next_lease_end(&self) -> Option<Time> {
+        self.lease_ends.values().copied().filter(|end| *end > self.totals.running_time).min()
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::database::Database;
 use crate::error::unless_damaged;
 use crate::history::{self, SPAN, Table};
-use crate::tables::keys::{HOUR, RETRY_WINDOW, hour_of};
+use crate::tables::keys::{self, HOUR, RETRY_WINDOW, hour_of};
 use crate::{Commit, Result, Store};
 use rusqlite::OptionalExtension;
 use splitmesh_protocol::Time;
@@ -61,7 +61,7 @@ impl Store {
         let has_packed = commit.pack_next(now)?;
         let has_more = has_packed || commit.expire_keys(now)? || commit.expire_messages(now)?;
         commit.store.has_erased_rows |= has_more && !has_packed;
-        if commit.now >= commit.totals.running_time + TIME_UNSTORED {
+        if commit.now >= commit.totals.running_time + TIME_UNSTORED || commit.has_unstored_lapse() {
             commit.keep_time();
         }
         commit.finish()?;
@@ -132,7 +132,11 @@ impl Commit<'_> {
                    AND ord NOT IN (SELECT ord FROM sent WHERE ord BETWEEN ?1 AND ?2)";
         let expired: Vec<u64> = db.numbers(sql, history::orders(span).into_inner())?;
         for order in expired.into_iter().filter(|order| !later.contains(order)) {
-            self.delete_history_row(Table::Keys, &[order as i64])?;
+            if keys::is_kept_for_its_batch(&self.store.db, order, now)? {
+                self.add_expiry(Expiring::Keys, hour_of(now), span)?;
+            } else {
+                self.delete_history_row(Table::Keys, &[order as i64])?;
+            }
         }
         self.add_expiry(Expiring::Messages, hour, span)?;
         Ok(true)

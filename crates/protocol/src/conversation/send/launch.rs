@@ -26,6 +26,7 @@ impl Sender {
                 .collect();
         }
         self.note_room_found();
+        self.erase_keys_past_limit(cx);
         self.wanted = None;
         self.assume_first_window(cx, path);
         self.hold_back(cx);
@@ -77,6 +78,14 @@ impl Sender {
 
     pub fn erase_spare_keys(&mut self, cx: &mut Context) {
         self.outbox.queues_mut().iter_mut().for_each(|queue| queue.erase_spare_keys(cx));
+    }
+
+    fn erase_keys_past_limit(&mut self, cx: &mut Context) {
+        for queue in self.outbox.queues_mut() {
+            if queue.is_past_limit(cx) {
+                queue.erase_spare_keys(cx);
+            }
+        }
     }
 
     fn note_room_found(&mut self) {
@@ -136,7 +145,8 @@ impl Sender {
                 && !self.gathers(cx, path, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && self.outbox.under_old_number(cx, queue).all(Queue::is_resolved)
-                && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
+                && (is_known
+                    || is_all_new() && (!path.is_stranger || cx.room.may_speculate && !queue.is_past_limit(cx)))
         };
         // A queue that waits for memory keeps its turn.
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);

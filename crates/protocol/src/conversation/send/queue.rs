@@ -309,6 +309,11 @@ impl Queue {
         message.rescues.checked_add(1).filter(|_| !has_sharing || self.is_to_rescue(message.position))
     }
 
+    /// Some of its mail is of an account that has outgrown its limit.
+    pub fn is_past_limit(&self, cx: &Context) -> bool {
+        self.rows.accounts.meets(cx.room.past_limit)
+    }
+
     pub fn erase_spare_keys(&mut self, cx: &mut Context) {
         let idle = self.rows.delivered.difference(&self.unresolved).difference(&self.damaged);
         let next = idle.within(self.keys_erased_below..u64::MAX).flatten().take(KEYS_ERASED_AT_ONCE);
@@ -417,6 +422,9 @@ impl Queue {
             self.ready_bytes -= self.next_len;
             self.unloaded.insert(message.position..message.position + 1);
             (self.loading, self.was_unloaded) = (None, true);
+        }
+        if self.ready.is_empty() {
+            self.ready.shrink_to_fit();
         }
     }
 

@@ -258,7 +258,18 @@ impl Client {
 
     /// With `rejected`, their senders hear that they were not taken.
     pub fn collect<'a>(&self, ids: impl IntoIterator<Item = &'a String>, rejected: Option<&str>) -> Result<()> {
-        let collection = Collection { ids: ids.into_iter().cloned().collect(), rejected: rejected.map(str::to_owned) };
+        self.collect_under(None, ids, rejected)
+    }
+
+    /// With a claim, it leaves those that a later claim has had.
+    pub fn collect_under<'a>(
+        &self,
+        claim: Option<String>,
+        ids: impl IntoIterator<Item = &'a String>,
+        rejected: Option<&str>,
+    ) -> Result<()> {
+        let collection =
+            Collection { ids: ids.into_iter().cloned().collect(), rejected: rejected.map(str::to_owned), claim };
         self.post_json("collect", &collection).map(drop)
     }
 

@@ -1,6 +1,6 @@
 # A late collect takes a message whose second command was stopped halfway
 
-**Open.** Found by an independent tester (a model). 0.6.0 has it too.
+Found by an independent tester (a model). 0.6.0 has it too.
 
 **How it shows.** Two `recv --exec` at two members save each message under its id. The first one's member is down as its command ends. The second gets the message, and is restarted halfway. The member returns, and the first one's collect lands. The message reads `collected`, and its file stays cut short.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A collect names no claim, and `Reader::collect` in `src/mail/recv.rs` repeats it for as long as the member is away.
 
-**Fix to try.** Let a collect name its claim, and do nothing if a later claim has had the message.
+**Fix.** A collect can name its claim, as that of `recv --exec` does. It then does nothing if a later claim has had the message.
 
 **Test.** `receiving/late_collect_hides_a_stopped_command.py`

@@ -71,18 +71,19 @@ fn repeat(office: &OfficeDir, mut round: impl FnMut(&Client, &mut Vec<anyhow::Er
     }
 }
 
-/// No other process serves the folder while the file that this gives is open.
-fn take_charge(root: &Path) -> Result<File> {
+/// No other process serves the folder while the files that this gives are open.
+fn take_charge(root: &Path) -> Result<[File; 2]> {
     lay_out(root)?;
     let lock = File::options().append(true).create(true).mode(0o600).open(root.join(".lock"))?;
-    lock.try_lock().context("another `splitmesh folder` serves it")?;
+    let lock_of_06 = File::open(root.join(incoming::ARRIVING))?;
+    lock.try_lock().and_then(|()| lock_of_06.try_lock()).context("another `splitmesh folder` serves it")?;
     // So that no clean-up of empty files takes it.
     lock.set_len(1)?;
     ensure!(
         !try_a_move(&root.join(incoming::ARRIVING)).is_err_and(|error| error.kind() == ErrorKind::InvalidInput),
         "its file system cannot move a file without the risk of overwriting another. Use one such as ext4"
     );
-    Ok(lock)
+    Ok([lock, lock_of_06])
 }
 
 fn try_a_move(folder: &Path) -> io::Result<()> {

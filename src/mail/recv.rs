@@ -347,7 +347,8 @@ impl Reader {
     /// They have been written or printed, so it is the collect alone that may be repeated.
     fn collect(&self, items: &[Item], rejected: Option<&str>) -> Result<()> {
         self.count(items);
-        self.through_outages(|| self.client.collect(items.iter().map(|item| &item.entry.id), rejected))
+        let claim = || items.first().and_then(|item| item.entry.claim.clone());
+        self.through_outages(|| self.client.collect_under(claim(), items.iter().map(|item| &item.entry.id), rejected))
             .context("what has been written may still be in the inbox")
     }
 

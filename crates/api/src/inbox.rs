@@ -376,11 +376,15 @@ pub async fn collect(api: App, access: Access, Id(id): Id) -> Result<StatusCode>
 }
 
 pub async fn collect_many(api: App, access: Access, body: Body) -> Result<StatusCode> {
-    let Collection { ids, rejected } = params::with_ids(&api, body).await?;
+    let Collection { ids, rejected, claim } = params::with_ids(&api, body).await?;
     if rejected.as_ref().is_some_and(|words| words.len() > MAX_REJECTION) {
         return Err(Error::bad_request(format!("`rejected` has at most {MAX_REJECTION} bytes")));
     }
-    collect_all(&api, &access, params::parse_ids(&ids)?, rejected).await
+    let mut ids = params::parse_ids(&ids)?;
+    if let Some(claim) = claim {
+        ids = claim::not_claimed_since(&api, &access, &claim, ids).await?;
+    }
+    collect_all(&api, &access, ids, rejected).await
 }
 
 async fn collect_all(

@@ -89,6 +89,8 @@ impl Server {
         runtime.spawn(crate::inbox::rereading::run(api.clone()));
         runtime.spawn(crate::outbox::staging::sweep(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
+        runtime.spawn(crate::access::tokens::manage::keep_marking_revocations(api.clone()));
+        let tokens = api.tokens.clone();
         runtime.spawn(crate::admin::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());
         runtime.spawn(crate::members::peers::answer_questions(api, router.clone()));
@@ -100,6 +102,7 @@ impl Server {
             runtime.spawn(accept_local(local, router.clone(), connections.clone()));
             runtime.spawn(accept(listener, tls, router, connections));
             let _ = runtime.block_on(stopped);
+            let _ = tokens.mark_revocations();
         })?;
         Ok(Self { address, folder: folder.clone(), stop, thread })
     }

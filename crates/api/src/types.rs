@@ -251,6 +251,9 @@ pub struct Collection {
     /// Why they are not taken, for their senders to read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejected: Option<String>,
+    /// Leaves the messages that a later claim has had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<String>,
 }
 
 /// `sharing`, `shape` and `ledger` are null if a stored ledger fails its checksum.

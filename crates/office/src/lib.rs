@@ -142,9 +142,9 @@ impl Process {
                 "this token comes from a copy of the folder, and may have been revoked: make it again"
             );
         }
-        let removals = store.take_back_old_removals();
+        let undone = store.take_back_old_removals().and(store.release_old_leases());
         // An office must start on a full disk.
-        if let Err(error) = tokens.note_originals().and(removals.map_err(Into::into)) {
+        if let Err(error) = tokens.note_originals().and(undone.map_err(Into::into)) {
             tracing::warn!(error = format!("{error:#}"), "cannot write to the office's folder");
         }
         Ok(())

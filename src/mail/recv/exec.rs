@@ -22,6 +22,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Gives the command's reason if it has rejected the message.
 pub fn run(command: &str, item: &Item, lease: &Lease, client: &Client) -> Result<Option<String>> {
+    // The guard starts the command as soon as it has the last byte.
+    let require_lease = || (!lease.is_lost()).then_some(()).context("its lease has ended, so the command was not run");
+    require_lease()?;
     let mut guard = Command::new("/proc/self/exe");
     // Those of a command that has started this process would pass for the message's.
     for (inherited, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with(META)) {
@@ -33,8 +36,9 @@ pub fn run(command: &str, item: &Item, lease: &Lease, client: &Client) -> Result
     let (stderr, last_line) = (child.stderr.take().expect("it is piped"), Arc::new(Mutex::default()));
     let (line, (copying, copied)) = (last_line.clone(), mpsc::channel());
     std::thread::spawn(move || copying.send(pass_on(stderr, &line)));
-    let mut handed_over =
-        item.read(client, |bytes| input.write_all(bytes).context("cannot hand it over")).map(|()| input);
+    let mut handed_over = item
+        .read(client, |bytes| require_lease().and_then(|()| input.write_all(bytes).context("cannot hand it over")))
+        .map(|()| input);
     let (waiting, ended) = mpsc::channel();
     std::thread::spawn(move || {
         let _ = waiting.send(child.wait());

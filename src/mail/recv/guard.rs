@@ -51,7 +51,8 @@ fn guard(bytes: u64, command: &str) -> Result<ExitCode> {
     process::set_child_subreaper(Some(process::getpid()))?;
 
     let (news, outcomes) = mpsc::channel::<Outcome>();
-    let input = if bytes <= MAX_BODY as u64 { in_memory(bytes)? } else { from_feeder(bytes, news.clone())? };
+    let (input, feeder) =
+        if bytes <= MAX_BODY as u64 { (in_memory(bytes)?, None) } else { from_feeder(bytes, news.clone())? };
     let shell = Command::new("sh").args(["-c", command]).stdin(input).process_group(0).spawn();
     let (mut shell, ended) = (shell.context("cannot run sh")?, news.clone());
     outlast_other_signals();
@@ -66,7 +67,7 @@ fn guard(bytes: u64, command: &str) -> Result<ExitCode> {
         // What it has left running on purpose lives on, and can still read all of the message.
         return Ok((code as u8).into());
     }
-    kill_descendants()?;
+    kill_descendants(feeder)?;
     Ok(outcome.and_then(|status| status.signal()).map_or(ExitCode::FAILURE, |signal| (128 + signal as u8).into()))
 }
 
@@ -83,17 +84,17 @@ fn in_memory(bytes: u64) -> Result<Stdio> {
 }
 
 /// Returns once all of the message is with the feeder, which lives for as long as anything may read it.
-fn from_feeder(bytes: u64, news: Sender<Outcome>) -> Result<Stdio> {
+fn from_feeder(bytes: u64, news: Sender<Outcome>) -> Result<(Stdio, Option<Pid>)> {
     let feeder = Command::new("/proc/self/exe").args(["guard", &bytes.to_string()]).stdout(Stdio::piped()).spawn();
     let mut feeder = feeder.context("cannot start a process")?;
-    let mut pipe = feeder.stdout.take().expect("it is piped");
+    let (mut pipe, pid) = (feeder.stdout.take().expect("it is piped"), Pid::from_child(&feeder));
     thread::spawn(move || {
         if !feeder.wait().is_ok_and(|status| status.success()) {
             let _ = news.send(None);
         }
     });
     ensure!(pipe.read_exact(&mut [0]).is_ok(), "the command was not started");
-    Ok(pipe.into())
+    Ok((pipe.into(), Some(pid)))
 }
 
 /// Writes one byte to say that it has all of the message, and then the message. None of it lies on a disk in the clear.
@@ -114,11 +115,13 @@ fn feed(bytes: u64) -> Result<()> {
 }
 
 /// Each one's children become this process's when it dies, whatever group or session they are in.
-fn kill_descendants() -> Result<()> {
+///
+/// The feeder ends by itself with its last reader. One that runs as another user cannot be killed, and must get all.
+fn kill_descendants(feeder: Option<Pid>) -> Result<()> {
     loop {
         // All stop first, since the death of a pipe's writer looks like the end of the message.
         let mut stopped = Vec::new();
-        stop_children_of(process::getpid(), &mut stopped);
+        stop_children_of(process::getpid(), feeder, &mut stopped);
         stopped.into_iter().rev().for_each(|it| _ = process::kill_process(it, Signal::KILL));
         match process::wait(WaitOptions::NOHANG) {
             Err(rustix::io::Errno::CHILD) => return Ok(()),
@@ -128,14 +131,18 @@ fn kill_descendants() -> Result<()> {
     }
 }
 
-fn stop_children_of(parent: Pid, stopped: &mut Vec<Pid>) {
+fn stop_children_of(parent: Pid, spared: Option<Pid>, stopped: &mut Vec<Pid>) {
     // It may have ended meanwhile.
     for thread in fs::read_dir(format!("/proc/{}/task", parent.as_raw_nonzero())).into_iter().flatten().flatten() {
         let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-        for child in children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)) {
+        for child in children
+            .split_whitespace()
+            .filter_map(|it| Pid::from_raw(it.parse().ok()?))
+            .filter(|it| Some(*it) != spared)
+        {
             let _ = process::kill_process(child, Signal::STOP);
             stopped.push(child);
-            stop_children_of(child, stopped);
+            stop_children_of(child, spared, stopped);
         }
     }
 }

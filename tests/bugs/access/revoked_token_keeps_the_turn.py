@@ -1,4 +1,3 @@
-# Expected to fail: keeps the turn
 """A program with a scoped token has the turn to read, and its token is revoked. `recv` must then get the mail.
 
 --control: the program closes its connection.

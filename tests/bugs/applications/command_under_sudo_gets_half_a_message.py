@@ -1,4 +1,3 @@
-# Expected to fail: takes part of a message for all
 """The command of `recv --exec` runs its importer as another user, as `sudo -u` does, so `recv` may not signal that.
 `recv` is stopped while the importer reads a message of 9 MiB. The importer must get all of it, or no end of input.
 

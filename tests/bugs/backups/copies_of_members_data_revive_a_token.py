@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token reads new mail
 """docs/operations.md: "A copy of `data` also serves, if it was taken ... while the office was stopped."
 
 Three members are stopped, and each one's `data` is copied. Later a token is revoked, and later still the copies are

@@ -1,4 +1,3 @@
-# Expected to fail: no worker gets any mail
 """docs/operations.md: "A copy of `data` also serves" as a backup. One is taken while a worker has a message for an
 hour. The worker collects it. The copy is put back, and new urgent mail comes.
 

@@ -1,4 +1,3 @@
-# Expected to fail: the drafts of the token that was made again
 """The files that docs/operations.md names are saved. Then the link `desk` is revoked and made for another person. Each
 has written a draft. The system's disk is lost, `data` survives, and the saved files are put back beside it. `desk` is
 made again, as the log says. It must have the second person's draft, and not the first one's.

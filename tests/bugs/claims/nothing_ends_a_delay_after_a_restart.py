@@ -1,4 +1,3 @@
-# Expected to fail: gives 204 and ends nothing
 """A worker puts a message off for a day, since its database is down. The machine restarts, and the database is back.
 The manual of 0.6: "A release with neither `claim` nor `delay_s` ends the delay". In 0.6 the restart did so too.
 

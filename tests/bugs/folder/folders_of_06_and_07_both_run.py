@@ -1,4 +1,3 @@
-# Expected to fail: out of order
 """A `splitmesh folder` of 0.6 outlasts its office's upgrade, as it does any restart. One of 0.7 is started on the same
 folder, and must be refused. Then 100 files are dropped, which must go oldest first.
 

@@ -1,4 +1,3 @@
-# Expected to fail: though the proxy last accepted
 # Takes minutes.
 """A proxy restarts, and refuses the login five times, as while its directory is down. Then it accepts it, and the links
 come up. Five seconds later its connections break. The office must link again at once. --control: it never refuses.

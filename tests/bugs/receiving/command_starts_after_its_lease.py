@@ -1,4 +1,3 @@
-# Expected to fail: is collected, and its file has
 """Two `recv --exec` at two members save each message under its id, and then import it. The first is paused while it
 fetches a large message, before it has run any command. The second gets it and saves it. The first goes on during the
 import. A pause of the first one's member does the same, but only if that then answers the waiting read with no 503.

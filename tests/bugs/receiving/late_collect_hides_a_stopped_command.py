@@ -1,4 +1,3 @@
-# Expected to fail: is collected, and its file has
 """Two `recv --exec` at two members save each message under its id, which is safe to repeat. The first one's member is
 down when its command ends, so its collect waits. The second gets the message, and is restarted halfway, so it kills its
 command. The member is back before that lease has ended.

@@ -25,6 +25,9 @@ const DOCUMENT_PREFIX: &str = "token/";
 const REVOKED_PREFIX: &str = "revoked-token/";
 /// An empty document for each name of which a personal link has been revoked.
 const LEAVER_PREFIX: &str = "revoked-person/";
+/// An empty document for each owner that members have revoked, and one that names the latest.
+const ENDED_PREFIX: &str = "ended-token/";
+const LAST_ENDED: &str = "last-ended-token";
 const LONGEST_NAME: usize = 64;
 
 /// A token's SHA-256.
@@ -204,8 +207,10 @@ pub struct Tokens {
     /// Of the file `token`.
     own: Digest,
     home: Home,
-    /// A member too notes there the revocations that it has made.
+    /// A member too notes each revocation there.
     files: TokenFiles,
+    /// [`LAST_ENDED`] as it was when it last did so.
+    marked_up_to: Mutex<Option<Vec<u8>>>,
     /// By owner. A token's writes share one open file.
     locks: Mutex<BTreeMap<String, Weak<File>>>,
 }
@@ -217,7 +222,29 @@ impl Tokens {
             None => Home::Files(files),
             Some(_) => files.void_all().map(|()| Home::Replica(office.shared_reader()))?,
         };
-        Ok(Self { own: Digest::of(&folder.token()?), home, files: TokenFiles::of(folder), locks: Mutex::default() })
+        Ok(Self {
+            own: Digest::of(&folder.token()?),
+            home,
+            files: TokenFiles::of(folder),
+            marked_up_to: Mutex::default(),
+            locks: Mutex::default(),
+        })
+    }
+
+    /// A member notes the others' revocations outside `data`, so that old copies of that bring none of them back.
+    pub fn mark_revocations(&self) -> Result<()> {
+        let Home::Replica(reader) = &self.home else { return Ok(()) };
+        let (mut marked, latest) = (self.marked_up_to.lock(), reader.lock().document(LAST_ENDED)?);
+        if *marked != latest {
+            let names = reader.lock().document_names(ENDED_PREFIX)?;
+            for owner in names.iter().map(|name| &name[ENDED_PREFIX.len()..]) {
+                if !self.files.has_ended(owner)? {
+                    self.files.mark_ended(owner);
+                }
+            }
+            *marked = latest;
+        }
+        Ok(())
     }
 
     pub fn is_own(&self, secret: &str) -> bool {

@@ -31,7 +31,7 @@ use index::Reservation;
 use queues::{Free, Ready};
 use serde::Deserialize;
 use splitmesh_protocol::store::{Candidate, Claim, Decision, InboxQueue, Incoming, Lease, LeaseKey};
-use splitmesh_protocol::{OfficeName, Warning};
+use splitmesh_protocol::{MessageId, OfficeName, Warning};
 use splitmesh_store::InboxRow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZeroUsize;
@@ -120,6 +120,19 @@ fn lease_of(lease_s: Option<Seconds>) -> Result<Duration> {
     let lease = Some(lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0));
     let lease = lease.filter(|lease| !lease.is_zero() && *lease <= Lease::LONGEST);
     lease.ok_or_else(|| Error::bad_request("`lease_s` must be over 0, and at most a day"))
+}
+
+/// A later worker may have undone this one's work, and then stopped halfway.
+pub async fn not_claimed_since(api: &Api, access: &Access, claim: &str, ids: Vec<MessageId>) -> Result<Vec<MessageId>> {
+    let (claim, mut own) = (parse_id(claim)?, Vec::new());
+    peers::catch_up(api).await?;
+    for id in ids {
+        super::check_addressed_here(api, id)?;
+        let Some(row) = super::opened(api, access, id)? else { continue };
+        let lease = api.office.reader().lease(&LeaseKey::Queue(InboxQueue { from: id.from, channel: row.channel }))?;
+        own.extend(lease.is_none_or(|lease| lease.claim == claim).then_some(id));
+    }
+    Ok(own)
 }
 
 fn parse_id(claim: &str) -> Result<u64> {

@@ -47,7 +47,7 @@ pub async fn take(api: App, access: Access, Query(query): Query<TurnQuery>) -> R
     let (lines, mut received) = mpsc::channel(1);
     // In a task of its own, so that a lease is given back whenever the client leaves.
     tokio::spawn(async move {
-        if let Err(error) = hold(&api, query.wait_s.end_of_wait(), &lines).await {
+        if let Err(error) = hold(&api, &access, query.wait_s.end_of_wait(), &lines).await {
             let _ = lines.try_send(Err(error));
         }
     });
@@ -58,7 +58,7 @@ pub async fn take(api: App, access: Access, Query(query): Query<TurnQuery>) -> R
     Ok(([(header::CONTENT_TYPE, "text/plain")], Body::from_stream(lines)))
 }
 
-async fn hold(api: &Api, end_of_wait: Instant, lines: &mpsc::Sender<Result<String>>) -> Result<()> {
+async fn hold(api: &Api, access: &Access, end_of_wait: Instant, lines: &mpsc::Sender<Result<String>>) -> Result<()> {
     let _only_one_here = timeout_at(end_of_wait, api.turns.at_this_member.lock()).await.map_err(|_| taken())?;
     let number = leases::random()? | 1;
     let outcome = async {
@@ -69,6 +69,9 @@ async fn hold(api: &Api, end_of_wait: Instant, lines: &mpsc::Sender<Result<Strin
         api.turns.current.store(number, Relaxed);
         let _ = lines.try_send(Ok(format!("{number}\n")));
         while timeout(RENEW_EVERY, lines.closed()).await.is_err() {
+            if let Err(revoked @ Error { error: Code::Unauthorized, .. }) = access.confirm() {
+                return Err(revoked);
+            }
             // A failover fails a renewal or two, and the lease outlasts that.
             let _ = step(api, number, TurnStep::Renew(LEASE)).await;
             is_held(api, number)?.then_some(()).ok_or_else(lost)?;

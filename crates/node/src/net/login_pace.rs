@@ -80,7 +80,7 @@ impl Pace {
     }
 
     fn on_accepted(&mut self, now: Time) {
-        self.standing = Standing::Accepted { until: now + TRUSTED_FOR };
+        *self = Self { standing: Standing::Accepted { until: now + TRUSTED_FOR }, next_try: now };
     }
 
     /// Tries that were under way together count as one.

@@ -165,8 +165,13 @@ pub fn end<T: Tables>(tables: &mut T, context: &Context, ends: &[LeaseEnd]) -> R
         };
         // A worker whose lease has lapsed, or was lost in a restore, must not end the next worker's.
         let had_no_late_worker = message.order > lease.lapsed_through && message.stored_by == context.incarnation;
+        // No worker holds mail that has been put off, and after a restart nothing else would end its delay.
+        let ends_delay = lease.claim == Lease::DELAY
+            && delay.is_zero()
+            && message.stored_by != context.incarnation
+            && !tables.replays_earlier_version();
         let is_callers = (holder.is_none() || *holder == lease.holder)
-            && claim.map_or(had_no_late_worker, |claim| claim == lease.claim);
+            && claim.map_or(had_no_late_worker || ends_delay, |claim| claim == lease.claim);
         if is_callers && lease.holds(message.order, context.incarnation, context.now) {
             let released = match delay.is_zero() {
                 true => Lease { until: None, holder: None, ..lease },

@@ -54,6 +54,16 @@ impl Store {
         self.db.leases().iter().flatten().for_each(|(key, lease)| self.note_lease(key, Some(lease)));
     }
 
+    /// In a copy that has just been put back, as in a backup.
+    pub fn release_old_leases(&mut self) -> Result<()> {
+        if !self.is_newly_old {
+            return Ok(());
+        }
+        let commit = self.begin()?;
+        commit.store.db.release_leases()?;
+        commit.finish().map(drop)
+    }
+
     /// The first that lies beyond the stored running time.
     pub(crate) fn next_lease_end(&self) -> Option<Time> {
         self.lease_ends.values().copied().filter(|end| *end > self.totals.running_time).min()

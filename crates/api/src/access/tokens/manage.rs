@@ -1,6 +1,9 @@
 //! `/v1/tokens`: making, listing and revoking the tokens of an office of several members.
 
-use super::{DOCUMENT_PREFIX, REVOKED_PREFIX, Record, Scope, TokenFiles, check_name, document_of, leaver_mark};
+use super::{
+    DOCUMENT_PREFIX, ENDED_PREFIX, LAST_ENDED, REVOKED_PREFIX, Record, Scope, TokenFiles, check_name, document_of,
+    leaver_mark,
+};
 use crate::access::Access;
 use crate::error::{Error, Result};
 use crate::http::params::Named;
@@ -32,6 +35,14 @@ pub async fn take_in(api: &Api) -> Result<File> {
     }
     edits.extend(files.leavers().map_err(internal)?.iter().map(|name| leaver_mark(name)));
     api.office.note(edits).await.map(|()| lock)
+}
+
+/// For a member. What fails is tried again.
+pub async fn keep_marking_revocations(api: std::sync::Arc<Api>) {
+    while api.office.group().is_some() {
+        let _ = api.tokens.mark_revocations();
+        tokio::time::sleep(crate::access::guard::RECHECK_EVERY).await;
+    }
 }
 
 pub async fn list(api: App, access: Access) -> Result<Json<Vec<NamedToken>>> {
@@ -75,7 +86,11 @@ pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Res
     let left = token.as_ref().filter(|token| token.is_personal()).map(|_| leaver_mark(&name));
     let first = token.filter(|_| matches!(api.tokens.first_revoked(&name), Ok(None)));
     let kept = first.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
-    api.office.note([edit(&name, None)].into_iter().chain(kept).chain(left).collect()).await?;
+    let ended = owner.iter().flat_map(|owner| {
+        [(format!("{ENDED_PREFIX}{owner}"), Some(Vec::new())), (LAST_ENDED.into(), Some(owner.clone().into()))]
+    });
+    let ended = Vec::from_iter(ended);
+    api.office.note([edit(&name, None)].into_iter().chain(kept).chain(left).chain(ended).collect()).await?;
     // No sooner, or this member could hide a token that the others still take.
     owner.inspect(|owner| api.tokens.files.mark_ended(owner));
     Ok(StatusCode::NO_CONTENT)

@@ -22,6 +22,8 @@ struct Original {
     file: FileId,
     /// `cp` can put other bytes in the same file.
     hash: String,
+    /// `None` if it is damaged.
+    owner: Option<String>,
 }
 
 impl TokenFiles {
@@ -30,7 +32,7 @@ impl TokenFiles {
         let _lock = self.lock()?;
         let files = self.names()?.iter().map(|name| self.original(name)).collect::<Result<Vec<_>>>()?;
         let lists = self.lists();
-        if self.do_lists_agree() && files == read_list(&lists[0]) {
+        if lists[0].exists() && self.do_lists_agree() && files == read_list(&lists[0]) {
             return Ok(());
         }
         lists.iter().try_for_each(|list| write_list(list, &files))
@@ -43,7 +45,10 @@ impl TokenFiles {
 
     pub(super) fn strike_original(&self, name: &str) -> Result<()> {
         let (file, hash) = (self.file_id(name)?, self.hash(name).ok());
-        self.edit_lists(|files| files.retain(|it| it.file != file && Some(&it.hash) != hash.as_ref()))
+        let is_of_name = |it: &Original| it.owner.as_deref().map(name_of) == Some(name);
+        self.edit_lists(|files| {
+            files.retain(|it| it.file != file && Some(&it.hash) != hash.as_ref() && !is_of_name(it))
+        })
     }
 
     fn edit_lists(&self, edit: impl FnOnce(&mut Vec<Original>)) -> Result<()> {
@@ -86,7 +91,12 @@ impl TokenFiles {
     /// The same for a `data` that is the latest. The files beside it may still have been put back, and it knows which live.
     pub fn void_outdated_copies(&self) -> Result<Vec<String>> {
         let [_, twin] = self.lists();
-        if twin.exists() && !self.do_lists_agree() { self.void_unlisted(true) } else { Ok(Vec::new()) }
+        if !twin.exists() || self.do_lists_agree() {
+            return Ok(Vec::new());
+        }
+        let voided = self.void_unlisted(true)?;
+        let owners = parse_list(&twin).and_then(|list| list.into_iter().map(|it| it.owner).collect::<Option<Vec<_>>>());
+        owners.map_or(Ok(voided), |owners| self.fit_to_owners(&owners, true))
     }
 
     fn void_unlisted(&self, is_twin_current: bool) -> Result<Vec<String>> {
@@ -122,12 +132,14 @@ impl TokenFiles {
             .try_for_each(|name| self.mark_personal(name))?;
         let listed_owners = listed_entries().filter(|entry| !entry.starts_with(LEAVER_PREFIX)).cloned();
         let owners = Vec::from_iter(noted.into_iter().map(|token| token.owner).chain(listed_owners));
+        self.fit_to_owners(&owners, listed.is_some() || !owners.is_empty())
+    }
+
+    fn fit_to_owners(&self, owners: &[String], are_all: bool) -> Result<Vec<String>> {
         let voided = || Ok::<_, anyhow::Error>(self.all()?.into_iter().filter(|token| token.digest.is_none()));
         // A later token of the same name must not get the drafts of one that was revoked.
         for token in voided()? {
-            if self.has_ended(&token.owner)?
-                || (listed.is_some() || !owners.is_empty()) && !owners.contains(&token.owner)
-            {
+            if self.has_ended(&token.owner)? || are_all && !owners.contains(&token.owner) {
                 std::fs::remove_file(self.path(&token.name)?)?;
             }
         }
@@ -171,7 +183,9 @@ impl TokenFiles {
     }
 
     fn original(&self, name: &str) -> Result<Original> {
-        Ok(Original { file: self.file_id(name)?, hash: self.hash(name)? })
+        let record = self.stored(name)?.and_then(|stored| self.parse(name, &stored).ok());
+        let owner = record.map(|record| owner_of(name, record.id.as_deref()));
+        Ok(Original { file: self.file_id(name)?, hash: self.hash(name)?, owner })
     }
 
     fn file_id(&self, name: &str) -> Result<FileId> {
@@ -185,7 +199,11 @@ impl TokenFiles {
 
 /// Empty, if it cannot be read.
 fn read_list(path: &Path) -> Vec<Original> {
-    std::fs::read(path).ok().and_then(|list| serde_json::from_slice(&list).ok()).unwrap_or_default()
+    parse_list(path).unwrap_or_default()
+}
+
+fn parse_list(path: &Path) -> Option<Vec<Original>> {
+    serde_json::from_slice(&std::fs::read(path).ok()?).ok()
 }
 
 fn write_list(path: &Path, files: &[Original]) -> Result<()> {

@@ -1,4 +1,3 @@
-# Expected to fail: the importer is left with
 """Two `recv --exec` at two members import each report over the last. The first one's member is down when its command
 ends, so its collect waits. The second gets that report, and is slow. The member is back, and a later report is waiting.
 

@@ -21,7 +21,7 @@ pub async fn watch(api: Arc<Api>) {
     loop {
         let (footprint, limit) = (footprints.borrow_and_update().clone(), office.outbox_room.limits(office).bytes);
         limits.cover(&api, &footprint);
-        let excess = footprint.excess(limit, |account| limits.of(account, limit));
+        let excess = footprint.excess(limit, office.outbox_room.spares_give_way(), |account| limits.of(account, limit));
         if excess != told || excess != Excess::default() && told_at.elapsed() >= REMIND_EVERY {
             (told, told_at) = (excess.clone(), Instant::now());
             let _ = office.ask(|office, _, _| office.set_excess(excess)).await;
@@ -52,6 +52,6 @@ impl TokenLimits {
     }
 
     fn of(&self, account: Account, outbox_limit: u64) -> u64 {
-        self.0.get(&account).map_or(outbox_limit, |own| own.unwrap_or(outbox_limit / 2))
+        self.0.get(&account).map_or(u64::MAX, |own| own.unwrap_or(outbox_limit / 2))
     }
 }

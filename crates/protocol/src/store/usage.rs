@@ -63,9 +63,13 @@ pub struct Excess {
 }
 
 impl Footprint {
-    pub fn excess(&self, limit: u64, limit_of: impl Fn(Account) -> u64) -> Excess {
-        let mut accounts =
-            if self.accounts.values().sum::<u64>() > limit { AccountMask::ALL } else { AccountMask::default() };
+    /// Where whole spares give way, that keeps the outbox itself within `limit`.
+    pub fn excess(&self, limit: u64, spares_give_way: bool, limit_of: impl Fn(Account) -> u64) -> Excess {
+        let mut accounts = if !spares_give_way && self.accounts.values().sum::<u64>() > limit {
+            AccountMask::ALL
+        } else {
+            AccountMask::default()
+        };
         let past_limit = self.accounts.iter().filter(|(account, bytes)| **bytes > limit_of(**account));
         past_limit.for_each(|(account, _)| accounts.add(*account));
         let mailboxes = self.copies.iter().filter(|(_, bytes)| **bytes > limit / 8).map(|(line, _)| *line).collect();

@@ -24,3 +24,5 @@ clients would still be refused while the office is down. Two offices of that use
 **Looked at again for 0.7.** The package's socket closes the gap, and `api.sock` closes it for programs. For an office that is run by hand it stays open, and has gone back from the fault model to the README.
 Nothing of ours runs between a boot and the first start, so a process that keeps the port would only narrow it. Opening no port by default would end it, and with it the staff page, which a browser can reach only by a port.
 Whoever turned it on would be where we are. A self-signed certificate trains staff to click through the one warning that would save them. None of these was built.
+
+**Why no change to the office ends it.** Take two machines just after a boot, before anyone has run the office. In the first, its owner starts it. In the second, another user listens on its port. A program does as the guide of 0.6 says: it connects to that port, and writes its token before it reads a byte. Until then both look the same to it, and in the second no code of ours has run. So either that program stops working in the first, against the promise that programs of 0.6 keep working, or it leaks in the second. Closing our port would not even stop the leak, since the program still writes. This covers such programs only. It does not show that a new office needs a plain port by default.

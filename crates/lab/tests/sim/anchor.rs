@@ -110,10 +110,7 @@ fn an_anchor_that_falls_silent_is_missed_within_five_minutes_and_counted_on_agai
     }
 }
 
-/// An open bug. To that side it looks like an outage of all the others, which mail is meant to outlast.
-#[test]
-#[should_panic(expected = "it still writes to the revoked key")]
-fn a_seized_anchor_keeps_no_office_on_the_old_rules() {
+fn side_of_a_revoked_anchor() -> Sim {
     let mut sim = anchored_network();
     // The two sides take turns, so neither hears the other.
     let (near, far) = (|| (0..4).map(Target::Operator), || (4..12).map(Target::Operator));
@@ -123,6 +120,24 @@ fn a_seized_anchor_keeps_no_office_on_the_old_rules() {
     act(&mut sim, far().chain([RECIPIENT, 3, 4].map(office)).map(Action::Kill));
     act(&mut sim, near().chain([office(ANCHOR)]).map(Action::Heal));
     sim.run_for(minutes(3));
+    sim
+}
+
+#[test]
+fn one_file_at_any_office_ends_a_seized_anchors_side() {
+    let mut sim = side_of_a_revoked_anchor();
+    let revocation = sim.founded().clone().revoke(OfficeId(0)).unwrap();
+    assert!(sim.hand_over(Node::Office(FIELD), &revocation));
+    sim.run_for(minutes(1));
+    let has_heard = |relay| sim.roster_of(Node::Relay(relay)).unwrap().office(OfficeId(0)).unwrap().revoked;
+    assert!((0..144).filter(|relay| relay % 12 < 4).all(has_heard) && !is_confirmed(&sim, FIELD));
+}
+
+/// To that side it looks like an outage of all the others, which mail is meant to outlast.
+#[test]
+#[should_panic(expected = "it still writes to the revoked key")]
+fn a_seized_anchor_keeps_no_office_on_the_old_rules() {
+    let sim = side_of_a_revoked_anchor();
     let has_heard = sim.roster_of(Node::Office(FIELD)).unwrap().office(OfficeId(0)).unwrap().revoked;
     assert!(has_heard || !is_confirmed(&sim, FIELD), "it still writes to the revoked key");
 }
@@ -155,6 +170,26 @@ fn an_anchor_that_starts_with_no_quorum_is_silent_until_one_is_back() {
         sim.run_for(minutes(2));
         act(&mut sim, six_operators().map(Action::Kill));
         assert_confirmed_throughout(&mut sim, &[FIELD], 70);
+    }
+}
+
+/// Its machine, memory and disk are as after a plain restart of its process. So that cannot resume the duty either.
+#[test]
+fn an_anchor_whose_standby_has_served_meanwhile_confirms_no_old_rules() {
+    for resumes in [false, true] {
+        let mut sim = anchored_network();
+        let (near, far) = (|| (0..4).map(Target::Operator), || (4..12).map(Target::Operator));
+        act(&mut sim, near().map(Action::Cut).chain([Action::Kill(office(ANCHOR))]));
+        sim.start_twin(ANCHOR);
+        let revocation = sim.founded().clone().revoke(OfficeId(4)).unwrap();
+        assert!(publishes(&mut sim, RECIPIENT, &[revocation]));
+        sim.stop_twin(ANCHOR);
+        act(&mut sim, far().chain([RECIPIENT, 3, 4].map(office)).map(Action::Kill));
+        plant(resumes.then_some(Bug::AnchorTrustsItsDisk));
+        act(&mut sim, near().map(Action::Heal).chain([Action::Start(office(ANCHOR))]));
+        sim.run_for(minutes(3));
+        assert!(!sim.roster_of(Node::Office(FIELD)).unwrap().office(OfficeId(4)).unwrap().revoked);
+        assert_eq!(is_confirmed(&sim, FIELD), resumes);
     }
 }
 
@@ -245,9 +280,7 @@ fn relays_that_replace_a_lost_quorum_publish_nothing_until_the_delegate_attests(
     assert_confirmed_throughout(&mut sim, &[RECIPIENT, FIELD], 130);
 }
 
-/// An open bug. The seven that stay are a quorum of the old fleet, and a larger one bears the loss of a third.
 #[test]
-#[should_panic(expected = "they never settle")]
 fn two_of_nine_relays_are_replaced_at_once_while_the_anchor_is_away() {
     let settles = |gap| {
         let mut options = Options::new(1);

@@ -82,10 +82,8 @@ fn delivered_mail_that_a_restored_sender_withdrew_is_not_taken_for_collected() {
     assert!(findings.breaches.is_empty(), "{:#?}", findings.breaches);
 }
 
-/// An open bug. Four of nine voters leave, one of them within a second of two others' joining. Some relay's memory
-/// would settle the new fleet, so the explorer's delegate attests nothing.
+/// Four of nine voters leave, one of them within a second of two others' joining.
 #[test]
-#[should_panic(expected = "Waiting(NoQuorum)")]
 fn voters_settle_though_one_leaves_just_after_two_have_joined() {
     let findings = explore_wide_seed(7_730_042, false, &[]).unwrap();
     assert!(findings.breaches.is_empty(), "{:#?}", findings.breaches);

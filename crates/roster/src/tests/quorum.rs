@@ -1,6 +1,8 @@
 use super::*;
 use crate::voting::electorate::{Electorate, Voters};
+use crate::voting::quorum::{Bounds, Lead};
 use crate::voting::quorum::{Quorum, UNOPPOSED};
+use std::collections::BTreeMap;
 use std::iter::repeat_n;
 
 /// Up to seven operators, some of them tiny, under the default policy.
@@ -90,4 +92,33 @@ fn one_more_relay_in_an_uneven_fleet_makes_no_second_quorum() {
 fn one_more_relay_and_jammers_on_both_sides_make_no_second_quorum() {
     let (near, far) = ([3, 3, 3, 3, 0, 0, 0, 0], [0, 0, 0, 0, 1, 20, 20, 15]);
     assert!(!one_more_relay_leaves_two_quorums(&near, &far, 5), "two quorums");
+}
+
+#[test]
+fn a_quorum_of_a_changing_fleet_is_one_of_each_fleet_within_its_bounds() {
+    let (mut rng, mut met) = (fastrand::Rng::with_seed(1), 0);
+    for _ in 0..20_000 {
+        let (jammers, largest) = (Bounds::exactly(rng.usize(..4)), rng.usize(2..9));
+        let (mut sizes, mut claims) = (BTreeMap::new(), Vec::new());
+        for id in (0..rng.u16(2..6)).map(OperatorId) {
+            let most = rng.usize(1..=largest);
+            let least = most - rng.usize(..=most.min(2));
+            let with = least - rng.usize(..=least.min(1));
+            sizes.insert(id, Bounds { least, most });
+            claims.extend(std::iter::repeat_n((id, (2 * with) as Lead - most as Lead), with));
+        }
+        let is_met = Quorum::within(sizes.clone(), jammers).is_met_by(claims.clone());
+        for _ in (0..20).filter(|_| is_met) {
+            let fleet =
+                BTreeMap::from_iter(sizes.iter().map(|(id, it)| (*id, Bounds::exactly(rng.usize(it.least..=it.most)))));
+            let least_true =
+                |(id, lead): &(OperatorId, Lead)| (*id, lead + (fleet[id].most as Lead + lead).rem_euclid(2));
+            assert!(
+                Quorum::within(fleet.clone(), jammers).is_met_by(claims.iter().map(least_true)),
+                "{sizes:?} {fleet:?}"
+            );
+            met += 1;
+        }
+    }
+    assert!(met > 10_000, "{met}");
 }

@@ -31,6 +31,8 @@ pub struct Quorum {
     sizes: BTreeMap<OperatorId, Bounds>,
     /// The votes of an operator that has at least as many relays.
     full_votes: Bounds,
+    /// Fewer suffice in no fleet, so they can only be the size of its second largest operator.
+    fewest_that_suffice: usize,
     jammers: usize,
 }
 
@@ -47,7 +49,8 @@ impl Quorum {
             least: fewest_votes(&large, nth_largest(&small, 2), jammers.least, nth_largest(&small, 1)),
             most: fewest_votes(&small, nth_largest(&large, 2), jammers.most, nth_largest(&large, 1)),
         };
-        Self { sizes, full_votes, jammers: jammers.most }
+        let fewest_that_suffice = fewest_votes(&large, nth_largest(&small, 2), jammers.least, nth_largest(&large, 1));
+        Self { sizes, full_votes, fewest_that_suffice, jammers: jammers.most }
     }
 
     pub fn votes_of(&self, operator: OperatorId) -> usize {
@@ -73,18 +76,21 @@ impl Quorum {
         let mut claims = Vec::from_iter(relays);
         claims.sort_unstable_by_key(|(operator, lead)| (*operator, std::cmp::Reverse(*lead)));
         (self.full_votes.least..=self.full_votes.most).all(|full| {
-            let (mut balance, mut has_all) = (0, true);
+            let (mut standings, mut has_all) = (Vec::new(), true);
             for (id, size) in &self.sizes {
                 let own = &claims[claims.partition_point(|it| it.0 < *id)..claims.partition_point(|it| it.0 <= *id)];
-                let balance_with = |votes: usize| {
-                    let cast =
-                        own.iter().zip(1..).take_while(|((_, lead), nth)| share_of(votes, *lead) >= *nth).count();
+                // With a vote for each relay, a true lead is even or odd as they are. The least of several need not be.
+                let mut balance_with = |votes: usize, is_one_each: bool| {
+                    let share = |lead: Lead| share_of(votes, lead.saturating_add(is_one_each.into()));
+                    let cast = own.iter().zip(1..).take_while(|((_, lead), nth)| share(*lead) >= *nth).count();
                     has_all &= cast == votes;
                     2 * cast as isize - votes as isize
                 };
-                balance += (size.least.min(full)..=size.most.min(full)).map(balance_with).min().unwrap_or(0);
+                let small = (size.least..=size.most.min(full)).map(|it| balance_with(it, it < size.most)).min();
+                standings.push(Standing { small, large: (size.most > full).then(|| balance_with(full, false)) });
             }
-            has_all || balance > self.jammers as isize
+            let most_large = if full < self.fewest_that_suffice { 1 } else { usize::MAX };
+            has_all || worst_balance(&standings, most_large) > self.jammers as isize
         })
     }
 
@@ -95,6 +101,21 @@ impl Quorum {
             self.sizes.keys().map(|id| (*id, self.votes_of(*id).saturating_sub(cast.get(id).copied().unwrap_or(0))));
         left.filter(|(_, left)| *left > 0).collect()
     }
+}
+
+/// By how many a side's votes at one operator outnumber the others, at worst. `None` for a size that it cannot have had.
+struct Standing {
+    /// While it has no more relays than a full operator has votes.
+    small: Option<isize>,
+    large: Option<isize>,
+}
+
+fn worst_balance(standings: &[Standing], most_large: usize) -> isize {
+    let always_large = standings.iter().filter(|it| it.small.is_none()).count();
+    let mut losses = Vec::from_iter(standings.iter().filter_map(|it| Some((it.large? - it.small?).min(0))));
+    losses.sort_unstable();
+    let losses = losses.into_iter().take(most_large.saturating_sub(always_large));
+    standings.iter().filter_map(|it| it.small.or(it.large)).chain(losses).sum()
 }
 
 /// Votes change hands around the middle, one for each relay, so a jammer adds or takes away at most one.

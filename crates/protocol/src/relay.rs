@@ -80,6 +80,8 @@ pub struct Relay {
     neighbours: BTreeMap<Slot, Neighbour>,
     neighbour_on: FxHashMap<LinkId, Slot>,
     next_upkeep: Time,
+    /// When it last had a link to another operator, or dialled a seed for want of one.
+    met_others_at: Time,
     /// Since when its witnesses have been too few, or about to be.
     in_doubt_since: Option<Time>,
     /// Its start, or the last change to a list or the charter.
@@ -116,6 +118,7 @@ impl Relay {
             neighbours: BTreeMap::new(),
             neighbour_on: FxHashMap::default(),
             next_upkeep: now,
+            met_others_at: now,
             in_doubt_since: None,
             lists_changed_at: now,
             has_lost_a_witness: false,
@@ -343,6 +346,8 @@ impl Relay {
                     .into_iter()
                     .for_each(|hello| self.on_frame(now, link, &hello));
             }
+            // A seed may name this very relay.
+            (None, Member::Relay(slot)) if slot == self.slot => Some(link),
             (None, Member::Relay(slot)) => {
                 self.neighbour_on.insert(link, slot);
                 self.neighbours.entry(slot).or_default().accepted.replace(link)
@@ -415,6 +420,19 @@ impl Relay {
         self.links.review_witnesses(now, has_lost_a_witness);
         self.ask_witnesses(now);
         self.ask_anchors(now);
+        self.dial_seed_if_alone(now);
+    }
+
+    /// Every relay in its roster may have been replaced. Whoever answers is then like a relay that has called.
+    fn dial_seed_if_alone(&mut self, now: Time) {
+        if self.neighbour_on.iter().any(|(link, slot)| slot.operator != self.slot.operator && self.links.is_up(*link)) {
+            self.met_others_at = now;
+        } else if now >= self.met_others_at + self.links.tuning().timeout {
+            self.met_others_at = now;
+            if let Some(seed) = self.rng.choice(Vec::from_iter(self.links.roster().seeds().map(str::to_owned))) {
+                self.links.dial(now, vec![seed]);
+            }
+        }
     }
 
     /// It asks while its doubt is still young, so that mail does not pause when the quorum goes.

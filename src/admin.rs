@@ -2,6 +2,7 @@
 
 mod anchor;
 mod ban;
+mod birthmark;
 mod delegate;
 mod differences;
 mod draft;

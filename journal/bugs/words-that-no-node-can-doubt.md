@@ -1,28 +1,23 @@
 # Three words that no node can doubt
 
-**Open.** Found by a reader of the manual (a model). Each now has a test that is expected to fail. No fix was built: the reasons below are arguments, and only the first amounts to a proof.
+Found by a reader of the manual (a model). [A seized anchor](../roster-proofs.md#a-seized-anchor) and [a retired key whose handover is open](../roster-proofs.md#a-retired-key-revokes-while-its-handover-is-open) cannot be helped.
 
 ## A delegate that is restored from before its first enrolment
 
-It attests one rebuilt side of a split as the first voters. That side has a quorum, takes the older offices from any roster, and hears of no later revocation.
+**How it shows.** Its next enrolment attests one rebuilt side of a split as the first voters. That side has a quorum, and hears of no later revocation.
 
-Until it meets an older roster, every disk and frame on that side is the same as at a true founding, which must succeed. Once it has met one, it holds two first statements under one key, as the true side does, and nothing orders them but the signer's clock.
-Stopping both would let that slip stop the true network too. So it takes a second person's word: the root would sign the founding. That adds a step to every deployment, and a root that is asked twice has the same problem.
+**Cause.** Any folder that knew no office founded the network, unasked.
 
-**Test.** `a_delegate_from_before_its_first_enrolment_gives_a_rebuilt_side_no_quorum`.
+**Fix.** `key new` writes a file that holds its own time of birth, and the first enrolment removes it. No copy has that time, so a restored folder enrols the office and founds nothing. It prints the `first-voters` command for a network that is truly new.
 
-## A seized anchor
+| design | verdict |
+| --- | --- |
+| The root signs the founding, or it always takes a command | Not built. The steps of 0.6's guide would give a network that moves no mail. A root can be restored too. |
+| Nodes that meet two foundings go by the earlier fleet | Not built. The restored one can be the earlier, and need never meet the other. |
+| Both stop | Not built. One slip would stop the true network. |
 
-It keeps the relays that are cut off with it on the old rules, though its revocation is "Published".
+**Cost.** A folder that was moved to another disk, or made by an earlier version, takes that one command at its first enrolment.
 
-That side sees the same as in an outage of all the others, which mail is promised to outlast. A limit on how long the anchor alone confirms would bound the leak, and stop the mail in each longer outage. Two anchors of three would end it, and are a new design.
+**What is left.** A snapshot of the whole disk keeps the time of birth. That is [the same as a false `first-voters`](../roster-proofs.md#first-voters-on-one-side-of-a-split). A file system that keeps no such time is judged by the inode's number, which a restore can reuse.
 
-**Test.** `a_seized_anchor_keeps_no_office_on_the_old_rules`.
-
-## A retired key whose handover is open
-
-It can revoke any office until the closing, which normally follows within seconds. That stops mail and leaks none, and `--bring-back` undoes it.
-
-Taking only revocations with [a proof](receipts-have-no-margin.md) would end it. But a published revocation would then be out of force while its holders were off, which trades a stop for a leak.
-
-**Test.** `a_retired_key_revokes_nobody_while_its_handover_is_open`.
+**Test.** `quorums/restored_delegate_founds_again.py`

@@ -1,7 +1,7 @@
 //! Where the delegate or an operator signs: a folder with its key and its copy of the roster.
 
 use super::publishing::Publisher;
-use super::{Report, files};
+use super::{Report, birthmark, files};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_api::Status;
@@ -122,10 +122,24 @@ impl Signatory {
     /// The first offices begin the network, so its first voters are signed with them.
     pub fn record_offices(&mut self, entries: BTreeMap<OfficeId, OfficeEntry>) -> Result<()> {
         let mut updates = self.roster.sign_offices(&self.identity, entries)?;
-        if !updates.is_empty() && !self.roster.has_had_office() {
-            updates.extend(self.roster.sign_first_voters(&self.identity)?);
+        let is_first = !updates.is_empty() && !self.roster.has_had_office();
+        let mut founding = self.roster.sign_first_voters(&self.identity)?.filter(|_| is_first);
+        updates.extend(founding.take_if(|_| birthmark::is_true(self.dir())));
+        self.record(Ok(updates))?;
+        if founding.is_some() {
+            remark!(
+                "splitmesh: this folder knew no office, but may be a copy, so it has not signed which relays the network \
+                 begins with. If the network has run before, `roster update` this folder from a running node. If it never \
+                 has, no mail moves until you run `splitmesh delegate first-voters --dir {dir} --from {dir}`, \
+                 and `roster update` an office from this folder.",
+                dir = self.dir().display()
+            );
         }
-        self.record(Ok(updates))
+        if self.roster.has_had_office() {
+            birthmark::remove(self.dir())
+                .context("the change is signed and kept, but not passed on: run this again")?;
+        }
+        Ok(())
     }
 
     /// An office refuses a take-over that drops a revocation which it saw published.

@@ -62,10 +62,11 @@ fn a_pin_carries_the_attestation_of_the_roots_file_and_no_thiefs() {
     }
 }
 
-/// An open bug. That side takes the offices that were enrolled meanwhile, and later revocations do not reach it.
+/// The delegate says so, or its whole disk is from before its first enrolment.
+/// That side takes the offices that were enrolled meanwhile, and later revocations do not reach it.
 #[test]
 #[should_panic(expected = "it has a quorum of its own")]
-fn a_delegate_from_before_its_first_enrolment_gives_a_rebuilt_side_no_quorum() {
+fn first_voters_that_are_stated_again_give_a_rebuilt_side_no_quorum() {
     let mut net = network();
     let whole = everything(&net.roster);
     (0..12).for_each(|nth| _ = net.enrol_relay(&relay_at(slot(nth % 3, nth / 3))).unwrap());

@@ -12,6 +12,10 @@
 
 **Cost.** A doubted relay is also asked about for a share that is only late.
 
-**What is left.** A jammer that closes its senders' links more often than that still escapes.
+**Second fix.** A jammer that closed the links sooner still escaped. A sender now remembers for ten minutes each relay whose link ended before a waybill or an answer. It pings that relay right behind each sampled share, and the pong
+stands whatever becomes of the link (`a_jammer_that_closes_its_senders_links_within_seconds_is_named`). Calm links cost nothing more.
+
+**What is left, and must be.** A jammer that ends the link at the first share, with no pong. Every office sees the same if the relay is honest, and a middlebox near its senders kills links at their first large packet.
+That relay must not be named (`a_relay_whose_senders_links_die_at_the_first_share_is_not_named`).
 
 **Test.** `jammers/short_links_hide_a_jammer.py`

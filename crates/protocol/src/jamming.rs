@@ -8,6 +8,7 @@ mod dossier;
 mod findings;
 mod queries;
 mod samples;
+mod short_links;
 
 pub(crate) use findings::FindingsDesk;
 pub use findings::{RelayVerdict, verdicts};
@@ -137,7 +138,12 @@ impl JammerWatch {
     fn exchange_waybills(&mut self, now: Time, links: &mut LinkManager, may_send: bool) -> usize {
         self.judge_samples(now, links);
         let queries = std::mem::take(&mut self.queries.unsent).into_iter().map(|it| (it, Sequel::Query));
-        let answers = self.queries.take_answers(now, links).into_iter().map(|it| (it, Sequel::Answer));
+        self.samples.short_links.follow(now, links);
+        let answers = self
+            .queries
+            .take_answers(now, links, &mut self.samples.short_links)
+            .into_iter()
+            .map(|it| (it, Sequel::Answer));
         let mut sent = 0;
         if let Some((listing, key)) = self.samples.take_waybill(now, links, &mut self.rng).filter(|_| may_send) {
             sent += self.send_waybill(now, links, listing, None, &key);
@@ -222,9 +228,10 @@ impl JammerWatch {
             holder: RelayFinding::holder_with(dossier.holder),
             faults: dossier.faults,
             jams: dossier.jams(now),
+            spoils_mail_of: dossier.spoils_mail_of(now).map(|sender| sender.0),
         });
         let mut findings = Vec::from_iter(all.filter(|it| it.jams || it.faults.total() > 0));
-        findings.sort_by_key(|it| Reverse((it.jams, it.faults.total())));
+        findings.sort_by_key(|it| Reverse((it.jams, it.spoils_mail_of.is_some(), it.faults.total())));
         findings.truncate(Findings::MAX_RELAYS);
         findings
     }

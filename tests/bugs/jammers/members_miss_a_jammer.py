@@ -1,4 +1,3 @@
-# Expected to fail: a relay that drops all three senders' shares is no suspect
 # Takes minutes.
 """docs/jammers.md: "While mail flows, a jammer becomes a suspect within five minutes".
 

@@ -155,6 +155,7 @@ fn a_stolen_office_frames_nobody() {
         holder: RelayFinding::holder_with(key(&sim, relay)),
         faults,
         jams: true,
+        spoils_mail_of: Some(relay as u32),
     };
     let (lies, to) = (Vec::from_iter((0..20).map(lie)), OfficeId(OBSERVER as u32));
     for round in 0..30 {
@@ -177,6 +178,53 @@ fn a_relay_that_drops_shares_and_spares_echoes_is_named_by_the_mail_of_two_sende
         !matches!((node, frame), (Node::Relay(9), Frame::Forward { body, .. }) if matches!(Body::parse(body), Ok(Body::Shares(_))))
     })));
     assert_eq!(exchange(&mut sim, &ALL_PAIRS, minutes(5)), [9].into());
+}
+
+/// No share gets through relay 9, and its senders' links end so long after each message. Returns the suspects of five minutes.
+fn named_with_short_links(life: Duration, do_pings_pass: bool) -> BTreeSet<usize> {
+    let (mut sim, mut named) = (usual(), BTreeSet::new());
+    for _ in 0..20 {
+        sim.set_filter(Some(Box::new(move |node, frame| match (node, frame) {
+            (Node::Relay(9), Frame::Forward { body, .. }) => !matches!(Body::parse(body), Ok(Body::Shares(_))),
+            (Node::Relay(9), Frame::Ping) => do_pings_pass,
+            _ => true,
+        })));
+        [SENDER, THIRD].into_iter().for_each(|sender| _ = sim.send(sender, OBSERVER, 200_000));
+        sim.run_for(life);
+        [SENDER, THIRD].into_iter().for_each(|sender| sim.reset_links(Node::Office(sender), Node::Relay(9)));
+        sim.set_filter(None);
+        sim.run_for(seconds(15) - life);
+        named.extend(suspects(&sim));
+    }
+    named
+}
+
+#[test]
+fn a_jammer_that_closes_its_senders_links_within_seconds_is_named() {
+    assert_eq!([12, 8, 2].map(|life| named_with_short_links(seconds(life), true)), [[9]; 3].map(BTreeSet::from));
+}
+
+#[test]
+fn a_relay_whose_senders_links_die_at_the_first_share_is_not_named() {
+    assert_eq!([12, 2].map(|life| named_with_short_links(seconds(life), false).len()), [0; 2]);
+}
+
+#[test]
+fn an_offices_members_convict_together_but_not_on_one_senders_word() {
+    let sim = Sim::new(&uniform_workload(12, 72, 4), Options::new(1)).unwrap();
+    let (holder, observer) = (RelayFinding::holder_with(key(&sim, 9)), OfficeId(OBSERVER as u32));
+    let is_named = |senders: [u32; 2]| {
+        let finding = |sender| RelayFinding {
+            slot: slot(9),
+            holder,
+            faults: ShareFaults::default(),
+            jams: false,
+            spoils_mail_of: Some(sender),
+        };
+        let reports = senders.map(|sender| (observer, vec![finding(sender)]));
+        splitmesh_protocol::verdicts(&sim.founded().roster, observer, reports)[&slot(9)].is_suspect
+    };
+    assert_eq!([[0, 1], [0, 0]].map(is_named), [true, false]);
 }
 
 #[test]

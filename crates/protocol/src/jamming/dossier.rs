@@ -171,15 +171,28 @@ impl Dossier {
         self.proved_at.is_some_and(|at| now < at + MEMORY)
     }
 
+    fn bad_spells(&self, now: Time) -> impl Iterator<Item = &Spell> {
+        let is_bad = move |spell: &&Spell| spell.spoilt >= spell.shares.div_ceil(2) && now < spell.begun_at + MEMORY;
+        self.spells.iter().flatten().filter(is_bad)
+    }
+
+    fn accusers(&self, now: Time) -> impl Iterator<Item = OfficeId> {
+        self.bad_spells(now).flat_map(|spell| spell.senders.iter().copied())
+    }
+
+    fn is_convicted_by(&self, now: Time, counts: impl Fn(&OfficeId) -> bool) -> bool {
+        let spells = self.bad_spells(now).filter(|spell| spell.senders.iter().any(&counts));
+        let times = Vec::from_iter(spells.map(|spell| spell.begun_at));
+        times.len() >= BAD_SPELLS && times[times.len() - 1] >= times[0] + BAD_FOR
+    }
+
     /// Whichever one sender is left out.
     fn spoils_mail(&self, now: Time) -> bool {
-        let is_bad = |spell: &&Spell| spell.spoilt >= spell.shares.div_ceil(2) && now < spell.begun_at + MEMORY;
-        let bad = || self.spells.iter().flatten().filter(is_bad);
-        let holds_without = |liar: &OfficeId| {
-            let others = bad().filter(|spell| spell.senders.iter().any(|sender| sender != liar));
-            let times = Vec::from_iter(others.map(|spell| spell.begun_at));
-            times.len() >= BAD_SPELLS && times[times.len() - 1] >= times[0] + BAD_FOR
-        };
-        bad().next().is_some() && bad().flat_map(|spell| &spell.senders).all(holds_without)
+        self.accusers(now).next().is_some()
+            && self.accusers(now).all(|liar| self.is_convicted_by(now, |sender| *sender != liar))
+    }
+
+    pub fn spoils_mail_of(&self, now: Time) -> Option<OfficeId> {
+        self.accusers(now).filter(|only| self.is_convicted_by(now, |sender| sender == only)).min()
     }
 }

@@ -35,8 +35,10 @@ impl FindingsDesk {
         }
         self.next_look = now + LOOK_GAP;
         let findings = watch.findings(now);
-        let jammers =
-            |findings: &[RelayFinding]| BTreeSet::from_iter(findings.iter().filter(|it| it.jams).map(|it| it.slot));
+        let jammers = |findings: &[RelayFinding]| {
+            let accused = findings.iter().filter(|it| it.jams || it.spoils_mail_of.is_some());
+            BTreeSet::from_iter(accused.map(|it| (it.slot, it.jams)))
+        };
         let named = jammers(&findings);
         let is_worth_telling = !named.is_empty() || findings.iter().any(|it| !self.told.contains(it));
         self.pause = match named == jammers(&self.told) {
@@ -93,6 +95,7 @@ pub fn verdicts(
     reports: impl IntoIterator<Item = (OfficeId, Vec<RelayFinding>)>,
 ) -> BTreeMap<Slot, RelayVerdict> {
     let (mut verdicts, mut reporters) = (BTreeMap::<Slot, RelayVerdict>::new(), BTreeSet::new());
+    let mut first_accusers = BTreeMap::new();
     let is_of_holder = |it: &RelayFinding| {
         roster.relay(it.slot).is_some_and(|relay| RelayFinding::holder_with(relay.key) == it.holder)
     };
@@ -101,7 +104,8 @@ pub fn verdicts(
         for finding in findings.into_iter().filter(is_of_holder) {
             let verdict = verdicts.entry(finding.slot).or_default();
             verdict.faults += finding.faults;
-            verdict.witnesses.extend(finding.jams.then_some(office));
+            let is_second = |sender| *first_accusers.entry((finding.slot, office)).or_insert(sender) != sender;
+            verdict.witnesses.extend((finding.jams || finding.spoils_mail_of.is_some_and(is_second)).then_some(office));
         }
     }
     let needed = 2 + reporters.len() / OFFICES_PER_WITNESS;

@@ -3,6 +3,7 @@
 //! Spare shares hide a dead link from its sender for many minutes. So the recipient asks, and the sender pings those
 //! relays. A pong on the link that carried the share shows that the relay got it.
 
+use super::short_links::ShortLinks;
 use crate::Time;
 use crate::link_manager::LinkManager;
 use crate::wire::{Sequel, TransferId, Waybill};
@@ -62,10 +63,13 @@ impl Queries {
         self.take_common(from, answer).map(|listing| listing.slots).unwrap_or_default()
     }
 
-    pub fn take_answers(&mut self, now: Time, links: &LinkManager) -> Vec<Listing> {
+    pub fn take_answers(&mut self, now: Time, links: &LinkManager, short_links: &mut ShortLinks) -> Vec<Listing> {
         let vouch = |(_, mut listing): (_, Listing)| {
             let since = listing.begun_at;
-            listing.slots.retain(|slot| links.has_trusted_since(*slot, since) && links.calm_link(*slot).is_some());
+            listing.slots.retain(|slot| {
+                short_links.has_lasted(now, links, *slot, since) && links.calm_link(*slot).is_some()
+                    || short_links.has_reached(*slot, since)
+            });
             Some(listing).filter(|it| !it.slots.is_empty())
         };
         // A quiet office keeps no table.

@@ -5,6 +5,7 @@
 
 use super::dossier::{MEMORY, Outcome};
 use super::queries::Listing;
+use super::short_links::ShortLinks;
 use crate::Time;
 use crate::link_manager::LinkManager;
 use crate::wire::{Note, Sealed, ShareFrame, TransferId, Waybill};
@@ -54,6 +55,7 @@ struct Watched {
 #[derive(Default)]
 pub(crate) struct Samples {
     pick: Option<Pick>,
+    pub(super) short_links: ShortLinks,
     watched: BTreeMap<(TransferId, OfficeId), Watched>,
     next_judgement: Option<Time>,
     /// When each sender last had a share turned away. Its transfers are not watched then, since they begin halfway.
@@ -90,6 +92,7 @@ impl Samples {
             |pick: &&mut Pick| (pick.transfer, pick.to) == (transfer, to) && now < pick.begun_at + LISTED_FOR;
         if let (Some(pick), None) = (self.pick.as_mut().filter(is_picked), lane.second) {
             pick.slots.push(lane.first);
+            self.short_links.on_sampled(lane.first, pick.begun_at);
         }
     }
 
@@ -101,9 +104,12 @@ impl Samples {
         rng: &mut fastrand::Rng,
     ) -> Option<(Listing, TagKey)> {
         let Pick { to, transfer, key, begun_at, mut slots, .. } = self.pick.take_if(|pick| now >= pick.due)?;
-        slots.retain(|slot| links.has_trusted_since(*slot, begun_at));
         slots.sort_unstable();
-        let through = *rng.choice(&slots)?;
+        self.short_links.forget_steady(now);
+        let mut lasting = slots.clone();
+        lasting.retain(|slot| self.short_links.has_lasted(now, links, *slot, begun_at));
+        slots.retain(|slot| lasting.contains(slot) || self.short_links.has_reached(*slot, begun_at));
+        let through = rng.choice(lasting)?;
         Some((Listing { peer: to, transfer, begun_at, slots, through }, key))
     }
 
@@ -210,7 +216,8 @@ impl Samples {
     /// Each listed share of the transfers whose time is up, with its sender and whether that reached the relay.
     pub(super) fn judge(&mut self, now: Time, links: &LinkManager) -> Vec<(OfficeId, Slot, Outcome, bool)> {
         if self.last_share_at.is_some_and(|at| now >= at + MEMORY) {
-            *self = Self { pick: self.pick.take(), ..Self::default() };
+            *self =
+                Self { pick: self.pick.take(), short_links: std::mem::take(&mut self.short_links), ..Self::default() };
         }
         if self.next_judgement.is_none_or(|at| now < at) {
             return Vec::new();

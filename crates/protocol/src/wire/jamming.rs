@@ -97,6 +97,9 @@ pub struct RelayFinding {
     /// By evidence that no one other office can have made.
     #[n(3)]
     pub jams: bool,
+    /// A sender whose mail alone would convict it. Each member of an office hears other senders.
+    #[n(4)]
+    pub spoils_mail_of: Option<u32>,
 }
 
 impl RelayFinding {

@@ -83,7 +83,8 @@ def leftovers(office: Office) -> list[str]:
 def audit(clients: Clients) -> None:
     start, node = monotonic(), clients.office.any_member
     try:
-        clients.note("audit", start, **node.check_ledgers(node.home / f"{node.name}.ledgers", was_rolled_back=False))
+        export = node.home / f"{node.name}.ledgers"
+        clients.note("audit", start, **node.check_ledgers(clients.office, export, was_rolled_back=False))
     except RuntimeError as error:
         clients.note("odd", start, what=str(error))
 

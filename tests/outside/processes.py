@@ -51,6 +51,7 @@ class Node:
         self.api: str = entry.get("api", "")
         self.token: str = entry.get("token", "")
         self.proxy: Proxy | None = None
+        self.was_restarted = False
         self.stand_in: list[str | Path] = []  # Another program that runs on its folder.
         self.log = home / "logs" / f"{self.name}.log"
         self.pid: int | None = entry.get("pid")
@@ -76,6 +77,7 @@ class Node:
             self._child.wait()
 
     def start(self) -> None:
+        self.was_restarted = True
         with self.log.open("ab") as log:
             program = self.stand_in or [self.binary, self.role]
             self._child = subprocess.Popen([*program, "--dir", self.folder], stdout=log, stderr=log)
@@ -95,10 +97,11 @@ class Node:
     def command(self, verb: str, *arguments: str | Path) -> None:
         self.run(verb, "--dir", self.folder, *arguments)
 
-    def check_ledgers(self, export: Path, was_rolled_back: bool) -> dict[str, int]:
+    def check_ledgers(self, office: "Office", export: Path, was_rolled_back: bool) -> dict[str, int]:
         self.run("audit", "export", "--dir", self.folder, "--out", export)
-        # The run knows which disks it has put back.
-        waiver = [] if was_rolled_back else ["--allow-unwitnessed"]
+        # The run knows which offices it has restarted, and which disks it has put back.
+        is_excused = any(member.was_restarted for member in office.members) and not was_rolled_back
+        waiver = [f"--allow-unwitnessed={office.name}"] if is_excused else []
         result = self.attempt("audit", "check", export, "--roster", self.home / "roster", "--json", *waiver)
         report = json.loads(result.stdout)
         # That error comes only of an export that is whole and signed.

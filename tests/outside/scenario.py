@@ -324,7 +324,9 @@ class Scenario:
             clients.play(self.upgrade_relays)
             rolled_back = {fault.node for fault in history.faults if fault.kind == "rollback"}
             for office in offices:
-                office.any_member.check_ledgers(self.shelf / f"{office.name}.ledgers", office.name in rolled_back)
+                office.any_member.check_ledgers(
+                    office, self.shelf / f"{office.name}.ledgers", office.name in rolled_back
+                )
                 self.search_disks(office)
         finally:
             self.hand.note_crashes(self.network.nodes)

@@ -77,8 +77,10 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         }
         hasher.update(&line);
         if let Ok(mark) = serde_json::from_slice(&line) {
-            if let Mark::Lost(gap) = &mark {
-                coverage = coverage.map(|coverage| less_gap(coverage, gap));
+            if let Mark::Lost(loss) = &mark
+                && !header.period.ends_before(loss)
+            {
+                coverage = coverage.map(|coverage| less_gap(coverage, &loss.gap));
             }
             marks.add(mark)?;
             continue;

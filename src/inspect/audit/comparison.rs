@@ -6,6 +6,7 @@ use splitmesh_api::AuditMoment;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 /// The highest number that has a ledger, by the first id of each start's mail to each recipient.
 #[derive(Default)]
@@ -44,17 +45,19 @@ pub struct Marks {
     as_of: Option<AuditMoment>,
     keyed: LastKeyed,
     received: Vec<Arrival>,
+    /// In Unix seconds, when the mail may have left whose ledgers it admits to have lost.
+    lost: Vec<RangeInclusive<u64>>,
 }
 
 impl Marks {
     pub fn new(office: Option<OfficeId>, as_of: Option<AuditMoment>) -> Self {
-        Self { office, as_of, keyed: LastKeyed::default(), received: Vec::new() }
+        Self { office, as_of, keyed: LastKeyed::default(), received: Vec::new(), lost: Vec::new() }
     }
 
     pub fn add(&mut self, mark: Mark) -> Result<()> {
         match mark {
             Mark::Keyed(id) => self.keyed.add(&id)?,
-            Mark::Lost(_) => {}
+            Mark::Lost(loss) => self.lost.push(loss.lost_from.unwrap_or(0)..=loss.gap.lost_until.unwrap_or(u64::MAX)),
             Mark::Received(arrival) => {
                 let id = parse(&arrival.id)?;
                 ensure!(Some(id.to) == self.office, "it claims to have received another office's mail");
@@ -85,6 +88,7 @@ impl Arrivals {
             format!("{:016x}", id.incarnation.0) != as_of.start
                 && (whole_from.saturating_mul(1000)..as_of.at_ms).contains(at_ms)
                 && period.has_begun_by(at_ms / 1000)
+                && !sender.lost.iter().any(|lost| lost.contains(&(at_ms / 1000)))
         };
         let owed = self.0.get(&sender.office?)?.iter().filter(is_owed);
         let Arrival { id, at_ms } = owed.filter(|it| !sender.keyed.reaches(it.id)).max_by_key(|it| it.at_ms)?;

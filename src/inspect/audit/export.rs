@@ -1,7 +1,7 @@
 //! Writes a running office's ledgers, and signs them with its key.
 
 use super::comparison::LastKeyed;
-use super::format::{Day, FORMAT, Footer, Header, Mark, Period, less_gap};
+use super::format::{Day, FORMAT, Footer, Header, Loss, Mark, Period, less_gap};
 use crate::client::Client;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -44,18 +44,21 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
         coverage: Some(coverage),
         as_of,
     })?;
-    let (mut ledgers, mut last_keyed) = (0, LastKeyed::default());
+    let (mut ledgers, mut last_keyed, mut last_accepted) = (0, LastKeyed::default(), None);
     while let Some(last) = page.ledgers.last() {
         let cursor = String::deserialize(&last["cursor"])?;
         for item in page.ledgers {
             if item.get("lost_until").is_some() {
-                let gap = AuditGap::deserialize(item)?;
-                coverage = less_gap(coverage, &gap);
-                lines.write(&Mark::Lost(gap))?;
+                let loss = Loss { gap: AuditGap::deserialize(item)?, lost_from: last_accepted };
+                if !period.ends_before(&loss) {
+                    coverage = less_gap(coverage, &loss.gap);
+                }
+                lines.write(&Mark::Lost(loss))?;
                 continue;
             }
             let entry = AuditEntry::deserialize(item)?;
             last_keyed.add(&entry.id)?;
+            last_accepted = (entry.keyed_by.is_some() && !entry.may_be_dated_ahead).then_some(entry.accepted_at);
             if period.takes(&entry) {
                 lines.write(&entry)?;
                 ledgers += 1;

@@ -37,7 +37,15 @@ pub enum Mark {
     /// The last that the office has a ledger for, of any date.
     Keyed(String),
     Received(AuditArrival),
-    Lost(AuditGap),
+    Lost(Loss),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Loss {
+    #[serde(flatten)]
+    pub gap: AuditGap,
+    /// The Unix time at which the last sound message before it was accepted. None of it can have left earlier.
+    pub lost_from: Option<u64>,
 }
 
 /// What an office covers, once those ledgers are lost.
@@ -83,6 +91,10 @@ impl Period {
             && self.has_begun_by(keyed_by.max(entry.accepted_at))
     }
 
+    pub fn ends_before(self, loss: &Loss) -> bool {
+        loss.lost_from.is_some_and(|from| !Self { from: None, ..self }.holds(from))
+    }
+
     /// Why an office with this coverage may lack ledgers of the period, if it may. With no first day, it
     /// reaches as far back as the office keeps ledgers.
     pub fn gap(self, coverage: AuditCoverage) -> Option<String> {
@@ -104,11 +116,11 @@ impl Period {
     }
 
     /// Why nobody can tell whether a rollback has taken ledgers of the period, if that is so.
-    pub fn doubt(self, coverage: AuditCoverage) -> Option<String> {
+    pub fn doubt(self, coverage: AuditCoverage, office: &str) -> Option<String> {
         let at = coverage.unwitnessed_at.filter(|at| self.has_begun_by(*at))?;
         Some(format!(
             "its office started on {} after a crash or days off, and its relays could not rule out a rollback that lost \
-             ledgers. If you know that its disk was not put back, check it with --allow-unwitnessed=OFFICE",
+             ledgers. If you know that its disk was not put back, check it with --allow-unwitnessed={office:?}",
             Day(at / DAY_S)
         ))
     }

@@ -24,7 +24,7 @@ pub struct Options {
     // It is off, since anyone can alter those. Give it for old exports that were kept safe: journal/house.md.
     #[arg(long)]
     allow_unsigned: bool,
-    /// Pass this office's export though its relays could not rule out a rollback, as after a crash or days off. Give it once for each, or with no name for all
+    /// Pass this office's export though its relays could not rule out a rollback, as after a crash or days off. Give it once for each. The name can be left out if only one office needs it
     // It is off, since a rollback hides ledgers. Give it if no disk was put back: journal/unwitnessed.md.
     #[arg(long, value_name = "OFFICE", num_args = 0..=1, require_equals = true)]
     allow_unwitnessed: Option<Vec<String>>,
@@ -50,6 +50,8 @@ struct Export {
     checked: Option<Checked>,
     /// Why it does not count.
     error: Option<String>,
+    /// Only the auditor's word rules out a rollback.
+    waived: bool,
 }
 
 /// What the exports must cover if no period is given.
@@ -62,9 +64,8 @@ pub enum Periods {
 
 /// Each source is an export, or a folder of them.
 pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Periods) -> Result<ExitCode> {
-    for name in options.allow_unwitnessed.iter().flatten() {
-        roster.find_office(name)?;
-    }
+    let named = options.allow_unwitnessed.iter().flatten().map(|name| roster.find_office(name));
+    let mut waived = named.collect::<Result<BTreeSet<_>, _>>()?;
     let files = files_in(sources)?;
     let mut report = Report { network: roster.network().to_string(), ..Report::default() };
     let threads = std::thread::available_parallelism()?.get();
@@ -73,22 +74,35 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Per
         Periods::Same if options.period == Period::default() => commonest_period(all.iter().flatten()),
         _ => options.period,
     };
+    let in_doubt = BTreeSet::from_iter(all.iter().flatten().filter_map(|it| doubt(it, period).and(it.marks.office)));
+    // With more, one office's known crash would hide another's rollback.
+    if options.allow_unwitnessed.as_ref().is_some_and(Vec::is_empty) && in_doubt.len() == 1 {
+        waived = in_doubt;
+    }
     let signed = all.iter().flatten().filter(|checked| checked.signature == Signature::Good);
     let arrivals = Arrivals::in_exports(signed.map(|checked| &checked.marks));
     for (file, mut checked) in files.iter().zip(all) {
+        let is_waived = checked.as_ref().is_ok_and(|it| {
+            it.marks.office.is_some_and(|office| waived.contains(&office)) && doubt(it, period).is_some()
+        });
         let error = match &mut checked {
             Err(error) => Some(format!("{error:#}")),
             Ok(checked) => {
                 report.ledgers += checked.ledgers;
                 report.breaches.append(&mut checked.breaches);
                 let fault = signature_fault(checked.signature, options).map(str::to_owned);
-                fault.or_else(|| period_fault(checked, period, &arrivals, roster, options))
+                fault.or_else(|| period_fault(checked, period, &arrivals, roster, is_waived))
             }
         };
         if let Some(error) = &error {
             remark!("splitmesh: {}", plain(&format!("{} does not pass: {error}", file.display())));
         }
-        report.exports.push(Export { file: file.display().to_string(), checked: checked.ok(), error });
+        report.exports.push(Export {
+            file: file.display().to_string(),
+            checked: checked.ok(),
+            error,
+            waived: is_waived,
+        });
     }
     let checked = report.exports.iter().filter(|export| export.error.is_none()).flat_map(|export| &export.checked);
     let signed = checked.filter(|checked| checked.signature == Signature::Good);
@@ -123,17 +137,25 @@ fn commonest_period<'a>(exports: impl Iterator<Item = &'a Checked>) -> Period {
     counts.into_iter().max_by_key(|(_, count)| *count).unwrap_or_default().0
 }
 
+fn claimed(export: &Checked, wanted: Period) -> Period {
+    Period { from: wanted.from.or(export.period.from), ..wanted }
+}
+
+fn doubt(export: &Checked, wanted: Period) -> Option<String> {
+    claimed(export, wanted).doubt(export.coverage?, export.office.as_deref().unwrap_or("OFFICE"))
+}
+
 fn period_fault(
     export: &Checked,
     wanted: Period,
     arrivals: &Arrivals,
     roster: &Roster,
-    options: &Options,
+    is_waived: bool,
 ) -> Option<String> {
     if !export.period.covers(wanted) {
         return Some(format!("it covers {}, and the audit {wanted}", export.period));
     }
-    let claimed = Period { from: wanted.from.or(export.period.from), ..wanted };
+    let claimed = claimed(export, wanted);
     if let Some(gap) = export.coverage.and_then(|coverage| claimed.gap(coverage)) {
         return Some(gap);
     }
@@ -141,10 +163,7 @@ fn period_fault(
     if let Some(gap) = arrivals.gap(&export.marks, whole_from.unwrap_or(0), claimed, roster) {
         return Some(gap);
     }
-    let is_named = |name: &String| roster.find_office(name).ok() == export.marks.office;
-    let is_waived =
-        options.allow_unwitnessed.as_ref().is_some_and(|names| names.is_empty() || names.iter().any(is_named));
-    if let Some(doubt) = export.coverage.and_then(|it| claimed.doubt(it)).filter(|_| !is_waived) {
+    if let Some(doubt) = doubt(export, wanted).filter(|_| !is_waived) {
         return Some(doubt);
     }
     Period { until: wanted.until.or(export.period.until), ..claimed }.why_early(export.made_on?)
@@ -178,6 +197,10 @@ fn show(report: &Report, roster: &Roster) -> Result<()> {
     }
     for breach in &report.breaches {
         say!("BREACH {}: {}", plain(&breach.id), breach.reason);
+    }
+    let waived = report.exports.iter().filter(|export| export.waived && export.error.is_none());
+    for office in BTreeSet::from_iter(waived.filter_map(|export| export.checked.as_ref()?.office.as_ref())) {
+        say!("{} passes only on your word that its disk was not put back.", plain(office));
     }
     if !report.missing.is_empty() {
         say!("No signed export from {}: {}.", count(report.missing.len(), "office"), plain(&some_of(&report.missing)));

@@ -1,6 +1,6 @@
 # A retired key lifts its own published ban
 
-**Open.** Found by an independent tester (a model), after 0.7.0.
+Found by an independent tester (a model), after 0.7.0.
 
 **Promise.** "Bans outlast a rotation of the delegate's key" (docs/jammers.md), and a retired key can only take away.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `judge_bans` takes any later list of a key whose handover is open, and `would_lose_by` (crates/roster/src/rotation.rs) has no case for bans.
 
-**Fix to try.** Leave out a retired key's list that frees a relay, as for roles and vacancies.
+**Fix.** A node leaves out a retired key's list that frees a relay, as for roles and vacancies. That covers a longer list too, which pushes a ban past the limits.
 
 **Test.** `jammers/retired_key_lifts_its_ban.py`

@@ -3,6 +3,7 @@
 mod anchors;
 mod beats;
 mod clock;
+mod closing;
 mod noted;
 mod other_versions;
 mod rate_limit;
@@ -27,6 +28,7 @@ use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, UnlistedAn
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
 use anchors::Anchors;
 use beats::Beats;
+use closing::ClosingDispute;
 use ration::Ration;
 use receipts::Receipts;
 use refusals::Refusals;
@@ -112,6 +114,7 @@ pub(crate) struct Links {
     anchors: Anchors,
     beats: Beats,
     receipts: Receipts,
+    closing: ClosingDispute,
     pub own_word: OwnWord,
     /// The answers to syncs that have more pages.
     answers: BTreeMap<LinkId, Answer>,
@@ -139,6 +142,7 @@ impl Links {
             own: roster.member(&own_key),
             identity: identity.clone(),
             receipts: Receipts::default(),
+            closing: ClosingDispute::of(&roster),
             roster,
             most_links: usize::MAX,
             wall_clock: None,
@@ -489,6 +493,7 @@ impl Links {
                     is_stranded: !seat.is_settled() && !self.witnesses.confirm_rules(now),
                     anchor_may_lack_rules: self.anchor_may_lack_rules(),
                     is_anchor_away: !self.anchors.is_empty() && !self.has_anchor_at_hand(),
+                    refuses_closing: self.closing.is_refused_here,
                 };
                 (self.rules_are_confirmed(now), [seat.lead, seat.lead_showing], caveats)
             }
@@ -526,6 +531,7 @@ impl Links {
                 }
                 self.witnesses.note(now, &self.roster, slot, shown, pinged_at.map(|at| (testimony, at)));
                 self.note_if_published();
+                self.review_closing(now, shown.caveats.refuses_closing);
                 self.ask_for_receipt(link, slot, shown);
             }
             Member::Office(office) => {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bans {
     /// Of the delegate's key.
-    epoch: u32,
+    pub epoch: u32,
     version: u32,
     /// The oldest first.
     keys: Vec<PublicKey>,

@@ -9,6 +9,7 @@ pub mod pin;
 pub mod proof;
 pub mod published;
 pub mod receipt;
+mod reopening;
 mod tree;
 
 use crate::error::require;
@@ -463,6 +464,11 @@ impl Roster {
                 let list = self.relays.get(at).filter(|list| signed.body.epoch < list.basis().pinned);
                 list.is_some_and(|list| after().is_some_and(|after| gives(list, &after.relays[at])))
             }
+            // A longer list can also push a ban past the limits.
+            Kind::Bans(signed) if signed.body.epoch < self.charter().delegate.epoch => after().is_some_and(|after| {
+                let listed = BTreeSet::from_iter(after.listed_bans());
+                self.listed_bans().any(|ban| !listed.contains(&ban)) || !self.banned().is_subset(&after.banned())
+            }),
             _ => false,
         }
     }

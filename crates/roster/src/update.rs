@@ -58,6 +58,8 @@ pub(crate) enum Kind {
     Receipted(SignedDelta<OfficeEntry>),
     Receipts(Revocations, Vec<Receipt>),
     Proof(Arc<Proof>),
+    /// A node tells its own recorder that it has dropped the closing of the offices.
+    Reopening,
 }
 
 impl Kind {
@@ -158,6 +160,7 @@ impl Update {
             | Kind::Receipted(_)
             | Kind::Receipts(..)
             | Kind::Proof(_)
+            | Kind::Reopening
             | Kind::Origin(_) => Signer::Root,
             Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
             Kind::Offices(_) | Kind::Roles(_) | Kind::Attestation(_) | Kind::Bans(_) => Signer::Delegate,

@@ -1,4 +1,3 @@
-# Expected to fail: the retired key has lifted a published ban
 """A retired key can only take away until its handover is closed (docs/internals/roster.md).
 
 A ban is published while the draft is with the root. After the rotation, the retired key signs a list without it, and

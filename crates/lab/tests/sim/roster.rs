@@ -354,3 +354,45 @@ fn a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early() {
     assert_eq!(holders(&sim), 72 + 3);
     assert!(nodes().all(|node| !sim.roster_of(node).unwrap().awaits_take_over(Signer::Delegate)));
 }
+
+/// With the anchor off, the old key's revocation reaches these relays before an office's closing, and all other nodes after it.
+/// Returns how many of the nodes hold it once `troubles` have lasted for a while.
+fn holders_after_a_crossed_closing(sim: &mut Sim, is_holder: fn(usize) -> bool, troubles: &[Action]) -> usize {
+    let (mut old, mut root, seized) = (sim.founded().clone(), sim.founded().clone(), OfficeId(3));
+    act(sim, [SENDER, 3].map(office).map(Action::Kill));
+    let rotation = root.rotate_delegate(Undoing::default()).unwrap();
+    let (closings, revocation) = (root.roster.closings_due(&rotation, &root.offices[0]), old.revoke(seized).unwrap());
+    let nodes = || (0..RELAYS).map(Node::Relay).chain([RECIPIENT, PUBLISHER].map(Node::Office));
+    for node in nodes() {
+        let early = matches!(node, Node::Relay(relay) if is_holder(relay)).then_some(&revocation);
+        assert!(rotation.iter().chain(early).chain(&closings).all(|update| sim.hand_over(node, update)));
+    }
+    act(sim, troubles.iter().copied());
+    sim.run_for(minutes(2));
+    nodes().filter(|it| sim.roster_of(*it).is_some_and(|it| it.office(seized).unwrap().revoked)).count()
+}
+
+#[test]
+fn a_closing_that_half_of_the_relays_refuse_stops_no_mail() {
+    let halves: [fn(usize) -> bool; 4] = [|it| it % 12 < 6, |it| it % 12 < 5, |it| it % 12 < 10, |it| it < 36];
+    for (nth, is_holder) in halves.into_iter().enumerate() {
+        let mut sim = network(4);
+        let holders = holders_after_a_crossed_closing(&mut sim, is_holder, &[]);
+        for _ in 0..120 {
+            sim.run_for(seconds(1));
+            assert!(sim.status(PUBLISHER).unwrap().rules_confirmed, "mail waits in case {nth}, with {holders} holders");
+        }
+        let row = sim.send(PUBLISHER, RECIPIENT, 4_000);
+        assert_read_within(&mut sim, row, seconds(5));
+    }
+}
+
+#[test]
+fn a_retired_key_gets_past_no_closing_that_a_quorum_holds() {
+    let restarting = || (4..12).map(Target::Operator).chain([office(RECIPIENT)]);
+    let restarts = Vec::from_iter(restarting().map(Action::Kill).chain(restarting().map(Action::Start)));
+    let outage = Vec::from_iter((6..12).map(Target::Operator).map(Action::Cut));
+    for troubles in [Vec::new(), restarts, outage] {
+        assert_eq!(holders_after_a_crossed_closing(&mut network(4), |relay| relay % 12 < 4, &troubles), 24);
+    }
+}

@@ -120,6 +120,7 @@ impl Links {
         if self.roster.would_lose_by(update) {
             return Ok(Applied::Known);
         }
+        self.reopen_if_blocked(now, update);
         let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
         let disputed: BTreeSet<Member> = self.roster.disputes().collect();
         let applied = self.roster.apply(update)?;
@@ -127,6 +128,9 @@ impl Links {
             self.notices.push_back(Notice::RosterUpdated(update.clone()));
             self.own = self.roster.member(&self.identity.public());
             self.anchors.follow(&self.roster);
+            if matches!(update.signer(), Signer::Root | Signer::Delegate) {
+                self.closing.is_refused_here = self.roster.refuses_closing();
+            }
             self.witnesses.on_roster_changed(&self.roster, update.signer(), from.is_none());
             self.note_if_published();
             for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {

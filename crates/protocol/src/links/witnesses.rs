@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::electorate::Voters;
-use splitmesh_roster::quorum::{Lead, Quorum, tally};
+use splitmesh_roster::quorum::{Lead, Quorum, UNOPPOSED, tally};
 use splitmesh_roster::{Edition, Member, Roster, Signer};
 use std::collections::BTreeSet;
 
@@ -264,6 +264,25 @@ impl Witnesses {
     pub fn say_voters_are_lost(&self, roster: &Roster) -> bool {
         self.say_lately(roster, |caveats| caveats.is_stranded)
             && !self.say_lately(roster, |caveats| !caveats.is_stranded)
+    }
+
+    /// Whether those that refuse a closing leave the others no quorum, or an honest one of them is confirmed without it.
+    pub(super) fn refuse_closing(&self, now: Time, roster: &Roster) -> bool {
+        let is_fresh = |(said, asked_at): &(Testimony, Time)| {
+            said.edition.charter == roster.charter().version && now < *asked_at + self.testimony_life
+        };
+        let saying = |refuses: bool| {
+            let agreeing = self.by_slot.iter().filter(move |(_, it)| it.shown.caveats.refuses_closing == refuses);
+            agreeing.filter_map(|(slot, it)| Some((*slot, it.testimony.filter(is_fresh)?.0)))
+        };
+        let [refusers, others] = [true, false].map(|refuses| tally(saying(refuses).map(|(slot, _)| slot)));
+        let votes_left = self.quorum.uncast([]).into_iter().flat_map(|(operator, votes)| {
+            let [refusers, others] = [&refusers, &others].map(|it| it.get(&operator).copied().unwrap_or(0));
+            std::iter::repeat_n((operator, UNOPPOSED), votes.saturating_sub(refusers).max(others))
+        });
+        let jammers = usize::from(roster.rules().policy.jammers);
+        saying(true).filter(|(_, said)| said.is_confirmed).count() > jammers
+            || saying(true).count() > jammers && !self.quorum.is_met_by(votes_left)
     }
 
     pub fn await_first_voters(&self, roster: &Roster) -> bool {

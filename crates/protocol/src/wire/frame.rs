@@ -205,6 +205,9 @@ pub struct Caveats {
     /// It is unsettled, and finds no quorum that could end that.
     #[n(4)]
     pub is_stranded: bool,
+    /// It holds a retired key's revocation, which an office's closing of that handover would undo.
+    #[n(5)]
+    pub refuses_closing: bool,
 }
 
 /// A term that has not ended, though the roster no longer shows it.

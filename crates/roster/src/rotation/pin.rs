@@ -200,6 +200,11 @@ impl Pins {
         self.closings.range(..=self.pinned).next_back().map_or(0, |(epoch, _)| *epoch)
     }
 
+    /// The one that is in effect.
+    pub fn closing(&self) -> Option<&SignedClosing> {
+        self.closings.get(&self.closed())
+    }
+
     fn pinned_pages(&self) -> impl Iterator<Item = &Arc<Page>> {
         self.pages.values().filter(|page| page.epoch == self.pinned)
     }

@@ -54,7 +54,9 @@ impl Roster {
                 it.void_keys(id).contains(&back.key) || unanswered(&voices).any(|stamp| Some(stamp) == it.own_stamp())
             };
             let is_missed = |it| list.pinned(id).is_none_or(|pinned| !pinned.accounts_for(id, it));
-            voices.iter().any(|it| it.signed <= up_to && revokes(it.item) && is_missed(it.item))
+            // Earlier keys were shut out when the note was made, so what they say has come with a reopening.
+            let was_seen = |signed: Mark| signed.epoch == up_to.epoch && signed <= up_to;
+            voices.iter().any(|it| was_seen(it.signed) && revokes(it.item) && is_missed(it.item))
                 && !list.proven_at(id).any(|it| revokes(it.item))
                 && list.brought_back_in(back.key) <= up_to.epoch
         })

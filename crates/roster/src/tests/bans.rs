@@ -49,3 +49,16 @@ fn bans_outlast_rotations_unless_a_thief_signed_them() {
         assert_banned(&roster, &away, &[]);
     }
 }
+
+#[test]
+fn a_retired_key_lifts_no_ban_by_a_shorter_list_or_a_longer() {
+    let net = Founded::new(&Blueprint::uniform(12, 60, 1), Keys::Seeded(1)).unwrap();
+    let mut old = net.roster.clone();
+    ban(&mut old, &net.delegate, 11);
+    let mut node = old.clone();
+    node.apply_all(&rotation(&net, &net.roster, (Signer::Delegate, &identity(1)), ROUTINE).unwrap()).unwrap();
+    for keys in [Vec::new(), old.relays().map(|(_, relay)| relay.key).collect()] {
+        assert!(node.would_lose_by(&old.sign_bans(&net.delegate, keys).unwrap()));
+    }
+    assert!(!node.would_lose_by(&ban(&mut old, &net.delegate, 0)));
+}

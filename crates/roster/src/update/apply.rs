@@ -116,9 +116,12 @@ impl Roster {
             Kind::Page(page) => self.pins_of(page.list, page.epoch)?.judge_page(page),
             Kind::Closing(it) if self.is_attested_since(&it.body) => Ok(Applied::Known),
             Kind::Closing(it) => self.pins_of(it.body.list, it.body.epoch)?.judge_closing(it, self.network),
-            Kind::HeldBack(_) | Kind::Origin(_) | Kind::SeenPublished(_) | Kind::Receipted(_) | Kind::Receipts(..) => {
-                Ok(Applied::Known)
-            }
+            Kind::HeldBack(_)
+            | Kind::Origin(_)
+            | Kind::SeenPublished(_)
+            | Kind::Receipted(_)
+            | Kind::Receipts(..)
+            | Kind::Reopening => Ok(Applied::Known),
             Kind::Proof(proof) => self.judge_proof(proof),
             Kind::Attestation(signed) => self.judge_attestation(signed),
             Kind::Bans(signed) => self.judge_bans(signed),
@@ -220,9 +223,12 @@ impl Roster {
             Kind::Profile(signed) => signed.body.content.validate(),
             Kind::Page(page) => self.check_page(page),
             Kind::Closing(_) | Kind::Attestation(_) | Kind::Bans(_) => Ok(()),
-            Kind::HeldBack(_) | Kind::Origin(_) | Kind::SeenPublished(_) | Kind::Receipted(_) | Kind::Receipts(..) => {
-                Ok(())
-            }
+            Kind::HeldBack(_)
+            | Kind::Origin(_)
+            | Kind::SeenPublished(_)
+            | Kind::Receipted(_)
+            | Kind::Receipts(..)
+            | Kind::Reopening => Ok(()),
         }
     }
 
@@ -293,6 +299,7 @@ impl Roster {
             Kind::Receipted(signed) => Arc::make_mut(&mut self.receipted).statements.push(signed.clone()),
             Kind::Receipts(held, receipts) => self.admit_receipts(*held, receipts),
             Kind::Proof(proof) => self.admit_proof(proof),
+            Kind::Reopening => self.change_pins(ListId::Offices, Pins::drop_closings),
             Kind::Relays(_) | Kind::HeldBack(_) | Kind::Origin(_) => {}
         }
         Vec::new()

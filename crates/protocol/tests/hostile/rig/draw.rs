@@ -330,6 +330,7 @@ impl<'a> Draw<'a> {
                     anchor_may_lack_rules: draw.any(),
                     is_anchor_away: draw.any(),
                     is_stranded: draw.any(),
+                    refuses_closing: draw.any(),
                 }),
             },
             8 => Frame::Sync { versions: Versions::default(), mutual: self.any(), to_stranger: self.any() },

@@ -1,0 +1,40 @@
+//! Gives up an office's closing of a handover that so many relays refuse that all mail would wait.
+//!
+//! A closing that a quorum holds leaves too few relays to refuse it. So the old key gains nothing where it was shut out in time.
+
+use super::Links;
+use crate::{Notice, Time};
+use splitmesh_roster::{Roster, Update};
+
+pub(super) struct ClosingDispute {
+    /// [`Roster::refuses_closing`], which is too slow for each pong.
+    pub is_refused_here: bool,
+    /// Since when refusers have kept this node unconfirmed.
+    blocked_since: Option<Time>,
+}
+
+impl ClosingDispute {
+    pub fn of(roster: &Roster) -> Self {
+        Self { is_refused_here: roster.refuses_closing(), blocked_since: None }
+    }
+}
+
+impl Links {
+    fn is_blocked_by_refusers(&self, now: Time) -> bool {
+        !self.rules_are_confirmed(now) && self.witnesses.refuse_closing(now, &self.roster)
+    }
+
+    /// For each relay's pong.
+    pub(super) fn review_closing(&mut self, now: Time, is_from_refuser: bool) {
+        let since = self.closing.blocked_since.or(is_from_refuser.then_some(now));
+        self.closing.blocked_since = since.filter(|_| self.is_blocked_by_refusers(now));
+    }
+
+    /// Syncs keep bringing the refusers' revocation. The pause lets a node find witnesses other than jammers.
+    pub(super) fn reopen_if_blocked(&mut self, now: Time, update: &Update) {
+        let has_lasted = self.closing.blocked_since.is_some_and(|since| now >= since + self.tuning().cut_off());
+        if has_lasted && self.is_blocked_by_refusers(now) {
+            self.notices.extend(self.roster.reopen_for(update).map(Notice::RosterUpdated));
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# A closing that crosses a revocation stops all mail
+
+Foreseen when [holders began to refuse closings](../closings-give-nothing-back.md), and first shown in the simulator.
+
+**How it shows.** The old key's revocation reaches about half of the relays before an office's closing, and the others after it. With no anchor in reach, all mail waits until `take-over`.
+
+**Cause.** Each half refuses the other's statement, and neither has a quorum.
+
+**Fix.** A relay's pong says that it refuses a closing. A node that has the closing gives it up for that revocation, once it has been unconfirmed for 12 s, and the refusers either leave the others no quorum or more than the
+jammers among them are confirmed. A closing that a quorum of honest relays holds meets neither condition, so it still ends the old key's power, also in an outage.
+
+| design | verdict |
+| --- | --- |
+| Only the new key closes | Not built. It widens the time in which a retired key can revoke. |
+| Any seven holders reopen it | Not built. One operator that missed the rotation has seven, and `retired_key_revokes` forbids that. |
+| Holders count the others' word, and whoever is then unconfirmed follows them | Not built. An outage would make one operator's word decide. |
+
+**Cost.** The revocation wins, though it may be a thief's. `take-over --bring-back` undoes that. One office is then stopped, where all were.
+
+**A bug behind it.** On real processes `--bring-back` then failed. An office's note of what it had seen published dated from the closed handover, and so seemed to cover all that the old key had ever signed.
+It now covers only the key that was in force. By the code, a reopening by `attest-stopped` had the same fault.
+
+**Tests.** `rotations/crossed_closing_stops_all_mail.py`, `a_closing_that_half_of_the_relays_refuse_stops_no_mail`, `a_retired_key_gets_past_no_closing_that_a_quorum_holds`

@@ -133,3 +133,33 @@ fn a_retired_key_revokes_nobody_while_its_handover_is_open() {
     catch_up(&mut rotated, &net.roster);
     assert!(!rotated.office(GOMA).unwrap().revoked, "the retired key has revoked");
 }
+
+/// It can sign the very bytes of a revocation that was published before the rotation.
+#[test]
+#[should_panic(expected = "the thief has revoked")]
+fn a_thief_of_a_retired_key_and_of_a_quorum_of_its_relays_revokes_nobody() {
+    let mut thief = network();
+    let mut honest = thief.roster.clone();
+    rotate_and_seal(&thief, &mut honest, 1, &[]);
+    thief.revoke(GOMA).unwrap();
+    publish(&mut thief);
+    catch_up(&mut thief.roster, &honest);
+    honest.apply_all(&thief.roster.proofs_due()).unwrap();
+    assert!(!honest.office(GOMA).unwrap().revoked, "the thief has revoked");
+}
+
+/// Nothing guards the keys of relays that have left, so a thief of the retired key could show the same.
+#[test]
+#[should_panic(expected = "the key is in force")]
+fn a_revocation_whose_relays_were_all_replaced_before_the_pin_passes_a_seal() {
+    let mut holder = network();
+    let mut others = holder.clone();
+    holder.revoke(GOMA).unwrap();
+    publish(&mut holder);
+    holder.roster.relays().for_each(|(slot, _)| _ = others.enrol_relay(&relay_at(slot)).unwrap());
+    let mut other = others.roster.clone();
+    rotate_and_seal(&others, &mut other, 1, &[]);
+    catch_up(&mut holder.roster, &other);
+    other.apply_all(&holder.roster.proofs_due()).unwrap();
+    assert!(other.office(GOMA).unwrap().revoked, "the key is in force");
+}

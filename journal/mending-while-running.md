@@ -18,7 +18,7 @@ They had two causes. The sums read back what they summed, and believed it. And e
 
 - A read that fails proves nothing, so it never makes the parity start afresh. The checkpoint waits instead: sums that are behind still mend while the log stays. It goes ahead on a full disk, or with 64 MiB of log.
 - Damage beyond the parity is remembered, so that each read of it does not read the whole database again.
-- A lone member commits as a plain office does, from when its last companion begins to leave. Keeping sums beside the syncing thread would have been a second design.
+- A lone member commits as a plain office does, from when its last companion begins to leave. Members with company [got the sums later](bugs/members-have-no-parity.md).
 
 ## What it costs
 

@@ -34,14 +34,15 @@ Side by side the machine is busier, which brought these out.
 | test | cause | cure |
 | --- | --- | --- |
 | The page's `a double click on Remove…` | A real bug. The guard against a second click rested on a timer, which a busy machine outran. A finger's click always comes after it, which is one reason why a double tap sent drafts. | No timer |
-| `one_key_at_two_members` | A real bug, by reading: a new member's first snapshot zeroed `store.db` under readers that were still opening. | Mended at the member. No test forces it. |
+| `one_key_at_two_members` | A real bug, by reading: a new member's first snapshot zeroed `store.db` under readers that were still opening. | Mended at the member. `snapshot_comes_under_opening_readers` forces it. |
 | `a_failed_read_of_a_queued_message…` | The first load could come before the fault was armed. | Armed before the start |
 | `each_call_fails_in_one_way` | One message takes 8 to 11 commits, and a checkpoint needs 9. Two of 20 senders had one. If the life that listed the calls had it, the case that aimed at its sync seldom did. | Those lives go on to a checkpoint, so its calls always fail too |
 | `pause_puts_off_repair` | Early third copies often left nothing to repair: 7 of 12 runs. | The disk is lost before the second member is back |
 | The lab's `members_on_hosts_of_their_own…` | Two tests' labs drew one of 254 loopback subnets, and had the same port. | Ports of its own |
 
 Two other set-ups for `pause_puts_off_repair` failed. An office of five, with two never started, cannot come back from a stop of all. With the second member's disk too full for third
-copies, 4 of 12 runs never said that one member can fail, and the other 8 did not say so again within 90 s of the pause. That may be only what a short disk reports. Nobody has looked.
+copies, 4 of 12 runs never said that one member can fail, and the other 8 did not say so again within 90 s of the pause. That was true: `member list` says that the second member is short of disk, so only two take new mail.
+The test has its first order of faults again, with incoming mail and a disk that is too full only for third copies. It and `k1_replay_frees_a_listed_block` each failed twice of twice with their bugs put back.
 
 ## Not cured
 

@@ -65,7 +65,7 @@ The longest run of M moved 5.5 GiB of files under 108 faults, with 8,434 claims,
 | Bytes not erased | [An upload kept its file's name, subject and key](bugs/uploads-1-upload-keeps-its-file-name.md) for a day. | fixed |
 | A 404 | A repeated `PATCH` called an accepted upload unknown. | fixed |
 | Needless marks | [A wiped sender's old mail came late by mailbox](bugs/marks-late-held-mail-looks-like-a-twins.md), and looked like a twin's. | open, with no test that forces it |
-| `erased`, in a run of `--seed 3 --members` on an earlier build | Each member kept 8 MiB. The record has a `send` of a file that was under way while members were struck, and two pieces have that size. `6c07574a` has since made the office erase such a request's upload. | probably fixed: not seen in any run here |
+| `erased`, in a run of `--seed 3 --members` on an earlier build | Each member kept 8 MiB. The record has a `send` of a file that was under way while members were struck, and two pieces have that size. `6c07574a` has since made the office erase such a request's upload. | probably fixed: not seen in any run here, nor under the four faults of `members_keep_a_cut_off_file` |
 | `waits`, in another such run | Six messages waited 62 to 75 s, at a load of 200 to 300. Each of the five that were printed shared its pair with a large file that was saved later still, and mail kept arriving throughout. | probably [slowness](../docs/known-issues.md), not a stop. The check is unchanged, so a busy machine can breach it again. |
 
 ## Not checked

@@ -5,7 +5,7 @@
 //! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
 //! | `commits` | The number of the last commit, which exposes a database that has lost its end, and sums over the log |
-//! | `parity` | Sums over the pages of an office of one machine, which give back bad ones |
+//! | `parity` | Sums over the database's pages, which give back bad ones |
 //! | `versions` | The checksums of the pages that were written last, which expose a dropped write |
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!

@@ -174,7 +174,7 @@ impl Store {
             key_size: Default::default(),
             is_newly_old: has_changed && totals.header.epoch_state == EpochState::Old,
         };
-        store.keep_sums_while_alone()?;
+        store.commit_as_company_allows()?;
         Ok((store, live))
     }
 }

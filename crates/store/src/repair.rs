@@ -84,7 +84,9 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
     };
     // No other check reads a free page, and a bad one takes up the parity as any does.
     let is_small = dir.join(database::FILE).metadata()?.len() <= CHECKED_WHOLE;
-    if is_small {
+    // Only a store that was alone has those.
+    let may_mend = opener != Opener::Member || commit_count::log_sums(dir).is_some();
+    if is_small && may_mend {
         mend(dir)
     } else {
         mend_log(dir)
@@ -96,7 +98,7 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         Ok((_, Some(Err(Error::Io(error))))) | Err(Error::Io(error)) => is_bad_sector(error),
         _ => true,
     };
-    if !is_small && may_have_bad_page && dir.join(parity::FILE).try_exists()? {
+    if !is_small && may_mend && may_have_bad_page && dir.join(parity::FILE).try_exists()? {
         drop(examined);
         mend(dir);
         examined = examine();

@@ -69,7 +69,7 @@ fn set_members(store: &mut Store, members: &[MemberId]) {
     commit.members.on_view(splitmesh_placement::View { members, serving, ..Default::default() });
     commit.note_replication(Default::default()).unwrap();
     commit.finish().unwrap();
-    store.keep_sums_while_alone().unwrap();
+    store.commit_as_company_allows().unwrap();
 }
 
 /// Bytes that are found nowhere else.

@@ -72,7 +72,7 @@ impl Upkeep {
 
     /// Fails as a [checkpoint](Store::checkpoint) does.
     pub fn do_what_is_due(&mut self, store: &mut Store) -> Result<()> {
-        store.keep_sums_while_alone()?;
+        store.commit_as_company_allows()?;
         if self.erase_at.is_some_and(|at| at <= store.clock.now()) {
             self.erase(store);
         }
@@ -91,10 +91,8 @@ impl Upkeep {
         if let Some(Err(error)) = store.has_erased_rows.then(|| store.wipe_log()) {
             tracing::warn!(%error, "cannot rid the database's log of erased rows");
         }
-        if store.mender.has_sums() {
-            // The log keeps what this does not copy.
-            let _ = store.checkpoint();
-        }
+        // The log keeps what this does not copy.
+        let _ = store.checkpoint();
         // Two rounds cover all that has been freed.
         for _ in 0..2 {
             while store.erase().unwrap_or(false) {}

@@ -6,7 +6,7 @@ there.
 --control: no page is lost, and two must serve.
 """
 
-from rig.disks import root_page, zero_database
+from rig.disks import lose_parity, root_page, zero_database
 from rig.group import Group
 from rig.office import digest
 from rig.verdict import CONTROL, run, until, within
@@ -24,6 +24,7 @@ def what_is_wrong(replaces):
     sent[damaged.insist(other, b"by two")] = digest(b"by two")
     damaged.stop()
     if not CONTROL:
+        lose_parity(damaged)
         zero_database(damaged, at := root_page(damaged, "inbox"), 1024)
     damaged.launch()
     if not CONTROL:

@@ -6,7 +6,7 @@ the mail to send must arrive, and the lost message be reported.
 import os
 import re
 
-from rig.disks import root_page, zero_database
+from rig.disks import lose_parity, root_page, zero_database
 from rig.group import Group
 from rig.office import digest
 from rig.verdict import CONTROL, need, run, until, within
@@ -22,6 +22,7 @@ def test():
     for member in net.members:
         member.stop()
     for member in net.members[CONTROL:]:
+        lose_parity(member)
         zero_database(member, root_page(member, "inbox"), 1024)
     for member in net.members:
         member.launch()

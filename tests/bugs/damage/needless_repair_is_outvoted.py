@@ -2,7 +2,7 @@
 come back with the mail. --control: nobody repairs it.
 """
 
-from rig.disks import root_page, zero_database
+from rig.disks import lose_parity, root_page, zero_database
 from rig.group import Group
 from rig.verdict import CONTROL, need, run, until, within
 
@@ -15,6 +15,7 @@ def test():
     until(bad.inbox, 60, "the mail did not arrive")
     net.healthy()
     bad.stop()
+    lose_parity(bad)
     zero_database(bad, root_page(bad, "inbox"), 1024)
     need(CONTROL or "1 received" in bad.cli("repair", "--lose-mail").out, "the repair gave nothing up")
     bad.launch()

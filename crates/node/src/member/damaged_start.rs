@@ -17,12 +17,14 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// Another member's copy comes first, since a disk that has spoilt a page may have spoilt more.
+const MEND_AFTER: Duration = Duration::from_secs(10);
 
 pub fn is_unreadable(data: &Path, key: &DiskKey) -> bool {
     Store::check_stopped(data, key).is_err_and(|error| error.is_bad_sector())
 }
 
-/// Returns once the store has been replaced, is the last resort or can be read again, or `false` if the member is stopped first.
+/// Returns once the store has been replaced or mended, is the last resort or can be read again, or `false` if the member is stopped first.
 pub fn copy_afresh(
     folder: &Folder,
     identity: &Identity,
@@ -48,6 +50,7 @@ pub fn copy_afresh(
     let config = Config { wrap: transport.wrap_member_sockets(), ..config(folder, identity, seat)? };
     let group =
         Group::start(config, Arc::new(Unopened { checkpoint, install: Some(Box::new(install)), flaw: Some(flaw) }))?;
+    let mut mend_at = (flaw == Flaw::Damaged).then(|| Instant::now() + MEND_AFTER);
     let phase = loop {
         let phase = group.status().borrow().phase.clone();
         let has_ended = matches!(phase, Phase::Removed | Phase::Refused(_));
@@ -64,6 +67,9 @@ pub fn copy_afresh(
                 break phase;
             }
             unreadable_at = Some(Instant::now());
+        }
+        if mend_at.take_if(|at| *at <= Instant::now()).is_some() && Store::mend_from_parity(&folder.data_path()) {
+            break phase;
         }
         if has_ended || transport.waker().is_stopped() {
             break phase;

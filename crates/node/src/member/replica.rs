@@ -139,7 +139,9 @@ impl Replica for StoreReplica {
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
         // A damaged member gives one only to itself.
-        if !self.is_damaged() {
+        if self.is_damaged() {
+            self.shared.files.backups.lock().mend_from_parity();
+        } else {
             self.await_word_of_growth()?;
         }
         let backups = self.shared.files.backups.lock().clone();

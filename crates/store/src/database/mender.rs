@@ -1,4 +1,4 @@
-//! Undoes damage under a running store that has no other member to copy from. Every connection of the process tells it
+//! Undoes damage under a running store. Every connection of the process tells it
 //! what it writes to the log, and asks it before it believes a bad read. So the sums never take in what has gone bad, and
 //! no caller meets damage that they can mend. See journal/mending-while-running.md.
 
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 /// By folder. SQLite gives a file nothing but its name.
@@ -21,8 +22,9 @@ pub struct Mender {
     /// It stays open without the sums too, since closing it would end SQLite's locks.
     image: Image,
     sums: Mutex<Option<Box<Sums>>>,
-    /// Held through work that would go round the sums, so that they do not begin meanwhile.
-    unsummed_work: Mutex<()>,
+    /// Held through the work of a member's syncer.
+    is_alone: Mutex<bool>,
+    mends_reads: AtomicBool,
 }
 
 struct Sums {
@@ -35,8 +37,8 @@ impl Mender {
     pub fn register(dir: &Path, db: &Database) -> Result<Arc<Self>> {
         let (dir, checksum_key, image) = (dir.canonicalize()?, database::checksum_key(db)?, Image::open(dir)?);
         let image = image.knowing(Written::of(&dir, Some(checksum_key)));
-        let (sums, unsummed_work) = Default::default();
-        let mender = Arc::new(Self { dir: dir.clone(), checksum_key, image, sums, unsummed_work });
+        let (sums, is_alone, mends_reads) = Default::default();
+        let mender = Arc::new(Self { dir: dir.clone(), checksum_key, image, sums, is_alone, mends_reads });
         let mut menders = MENDERS.lock();
         menders.retain(|_, mender| mender.strong_count() > 0);
         menders.insert(dir, Arc::downgrade(&mender));
@@ -47,25 +49,31 @@ impl Mender {
         MENDERS.lock().get(dir)?.upgrade()
     }
 
-    pub fn has_sums(&self) -> bool {
-        self.sums.lock().is_some()
-    }
-
     /// Gives the pages of the schema and the keyring, if they are sound.
-    pub fn begin_sums(&self, db: &Database) -> Result<Option<[Page; 2]>> {
-        let _none = self.unsummed_work.lock();
-        let log = SummedLog::open(&self.dir, db.log_frames()?)?;
-        let parity = Parity::open(&self.dir, self.image.clone(), self.checksum_key, &log);
-        Ok(self.sums.lock().insert(Box::new(Sums { log, parity })).parity.first_pages())
+    pub fn keep_sums(&self, db: &Database, is_alone: bool) -> Result<Option<[Page; 2]>> {
+        *self.is_alone.lock() = is_alone;
+        self.mends_reads.store(is_alone, Relaxed);
+        if self.sums.lock().is_none() {
+            let log = SummedLog::open(&self.dir, db.log_frames()?)?;
+            let parity = Parity::open(&self.dir, self.image.clone(), self.checksum_key, &log);
+            *self.sums.lock() = Some(Box::new(Sums { log, parity }));
+        }
+        Ok(self.sums.lock().as_ref().and_then(|sums| sums.parity.first_pages()))
     }
 
+    /// A member with company copies another's database if it can, since its commits would wait while it mends.
+    pub fn mend_from_now_on(&self) {
+        self.mends_reads.store(true, Relaxed);
+    }
+
+    #[cfg(test)]
     pub fn end_sums(&self) {
         *self.sums.lock() = None;
     }
 
-    pub fn unless_it_has_sums<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
-        let _in_hand = self.unsummed_work.lock();
-        (!self.has_sums()).then(work)
+    pub fn unless_alone<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        let is_alone = self.is_alone.lock();
+        (!*is_alone).then(work)
     }
 
     /// `bytes` are the log's header, or whole frames.
@@ -86,8 +94,12 @@ impl Mender {
 
     /// Has the parity take in all that has been committed. A checkpoint after a failure would leave it behind.
     pub fn cover(&self, db: &Database) -> Result<()> {
+        let salt = self.sums.lock().as_ref().map(|sums| sums.log.sums().salt());
         let (frames, mut sums) = (db.log_frames()?, self.sums.lock());
         let Some(Sums { log, parity }) = sums.as_deref_mut() else { return Ok(()) };
+        if salt != Some(log.sums().salt()) {
+            return Err(io::Error::other("another thread has started the log afresh").into());
+        }
         log.commit(frames)?;
         Ok(parity.cover(log)?)
     }
@@ -100,7 +112,9 @@ impl Mender {
     /// An error leaves open whether it can be mended.
     pub fn mend(&self, key: u32, number: Option<u32>) -> io::Result<bool> {
         let mut sums = self.sums.lock();
-        let Some(Sums { log, parity }) = sums.as_deref_mut().filter(|_| key == self.checksum_key) else {
+        let Some(Sums { log, parity }) =
+            sums.as_deref_mut().filter(|_| key == self.checksum_key && self.mends_reads.load(Relaxed))
+        else {
             return Ok(false);
         };
         log.mend()?;

@@ -1,4 +1,4 @@
-//! An office of one machine has no other member to copy from, so the file `parity` gives back any two bad pages of its
+//! There may be no other member to copy from, so the file `parity` gives back any two bad pages of the
 //! database, or eight in a row. See journal/parity.md.
 //!
 //! It stands for the database as of one commit, and is on the disk before a checkpoint copies that commit. So after any

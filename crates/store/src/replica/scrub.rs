@@ -1,8 +1,10 @@
 //! Looks for bad pages in a member's database that no command has met.
 
+use crate::database::mender::Mender;
 use crate::database::pages::SUSPECT_MARK;
 use crate::database::{self, Database, for_each};
-use crate::{Backups, Reader, Result};
+use crate::{Backups, Reader, Result, Store};
+use std::path::Path;
 
 /// The trees that grow with the history: the table, its first column, another, and the rows that one step reads.
 const LARGE_TREES: [(&str, &str, &str, usize); 5] = [
@@ -41,7 +43,19 @@ impl Reader {
     }
 }
 
+impl Store {
+    /// For a member's closed store, which no other can replace. Says whether it has mended any page.
+    pub fn mend_from_parity(dir: &Path) -> bool {
+        database::parity::mend(dir).is_ok_and(|pages| pages > 0)
+    }
+}
+
 impl Backups {
+    /// The same for the bad pages that reads meet from here on.
+    pub fn mend_from_parity(&self) {
+        self.dir.canonicalize().ok().and_then(|dir| Mender::of(&dir)).inspect(|mender| mender.mend_from_now_on());
+    }
+
     /// Whether any connection has read a bad page of this database.
     pub fn has_met_damage(&self) -> bool {
         self.dir.join(SUSPECT_MARK).exists()

@@ -14,8 +14,10 @@ pub struct Syncer {
     count: CommitCount,
     /// From a sync to its checkpoint it reads the last commit that was counted, so that no later one is copied.
     counted: Database,
-    /// While that has sums, the store counts its commits and makes its checkpoints itself.
+    /// While it is alone, the store counts its commits and makes its checkpoints itself.
     mender: Arc<Mender>,
+    /// The parity has all that a checkpoint would copy.
+    is_covered: bool,
 }
 
 impl Store {
@@ -26,6 +28,7 @@ impl Store {
             db: open()?,
             counted: open()?,
             mender: self.mender.clone(),
+            is_covered: false,
             log,
             count: CommitCount::open(&self.dir, self.totals.commits)?,
         })
@@ -46,15 +49,19 @@ impl Syncer {
     /// the newer pages that a checkpoint has copied.
     pub fn sync(&mut self) -> io::Result<()> {
         let totals = self.counted.change("BEGIN", []).and_then(|_| self.counted.totals());
+        // Before the sync, since a start must sum afresh if the parity is ahead of the log.
+        let cover = || self.mender.cover(&self.db).err().is_none_or(|error| error.is_lack_of_room());
+        self.is_covered = totals.is_ok() && self.mender.unless_alone(cover) == Some(true);
         self.log.sync_data()?;
-        self.mender.unless_it_has_sums(|| totals.into_iter().for_each(|totals| self.count.note(totals.commits)));
+        self.mender.unless_alone(|| totals.into_iter().for_each(|totals| self.count.note(totals.commits)));
         Ok(())
     }
 
     /// Copies the database's log into it, so that the commit which has to empty that log finds little left to copy.
     /// After an error the member must start again, as after a failed sync.
     pub fn checkpoint(&self) -> Result<()> {
-        let copied = self.mender.unless_it_has_sums(|| self.db.checkpoint()).unwrap_or(Ok(()));
+        let copy = || if self.is_covered { self.db.checkpoint() } else { Ok(()) };
+        let copied = self.mender.unless_alone(copy).unwrap_or(Ok(()));
         // After a failed read SQLite may have ended it already.
         let _ = self.counted.change("ROLLBACK", []);
         copied

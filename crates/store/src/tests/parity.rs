@@ -428,3 +428,30 @@ fn cost_of_parity() {
         }
     }
 }
+
+#[test]
+fn a_member_with_company_keeps_its_parity_beside_its_commits() {
+    let (dir, store, _) = filled(10);
+    drop(store);
+    let open = || Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).map(|(store, _)| store);
+    let mut store = open().unwrap();
+    set_members(&mut store, &[1, 2]);
+    let mut syncer = store.syncer().unwrap();
+    std::thread::scope(|scope| {
+        let syncing = scope.spawn(|| (0..200).for_each(|_| drop((syncer.sync(), syncer.checkpoint()))));
+        for nth in (0u32..).take_while(|_| !syncing.is_finished()) {
+            let mut commit = store.begin().unwrap();
+            commit.edit_notes(&[(format!("note {}", nth % 500), Some(nth.to_be_bytes().into()))]).unwrap();
+            commit.finish().unwrap();
+            std::thread::sleep(Duration::from_micros((nth % 20 * 100).into()));
+        }
+    });
+    syncer.sync().unwrap();
+    syncer.checkpoint().unwrap();
+    let (rows, page) = (all_rows(&store), pages_of(&store, "documents")[0]);
+    drop((syncer, store));
+    let file = database::open_private(&dir.path().join(database::FILE)).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[7; 64], page as u64).unwrap();
+    assert!(open().is_err() && Store::mend_from_parity(dir.path()));
+    assert_eq!(all_rows(&open().unwrap()), rows);
+}

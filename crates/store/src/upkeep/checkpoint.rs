@@ -1,7 +1,6 @@
-//! When the database's log is copied into it, and the sums that a store keeps while it has no other to copy from.
+//! When the database's log is copied into it, and how a store commits while it has no other to copy from.
 
-use crate::database::parity;
-use crate::{Error, Result, Role, Store, rebuild};
+use crate::{Error, Result, Role, Store};
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
 const COMMITS_TO_CHECKPOINT: u64 = 9;
@@ -13,20 +12,19 @@ impl Store {
     }
 
     /// A lone member commits as a plain office does. With company, the group's log brings back what a power cut takes.
-    pub(crate) fn keep_sums_while_alone(&mut self) -> Result<()> {
+    pub(crate) fn commit_as_company_allows(&mut self) -> Result<()> {
         let is_alone = self.is_alone();
         if self.was_alone == Some(is_alone) {
             return Ok(());
         }
-        if is_alone {
-            if self.was_alone.is_some() {
-                self.sync_and_count()?;
-            }
-            self.commit_count.keep_spares(self.mender.begin_sums(&self.db)?);
-        } else if self.mender.has_sums() || self.dir.join(parity::FILE).try_exists()? {
+        if is_alone && self.was_alone.is_some() {
+            self.sync_and_count()?;
+        } else if !is_alone {
             self.commit_count.drop_spares(self.totals.commits)?;
-            self.mender.end_sums();
-            rebuild::shred(&self.dir.join(parity::FILE))?;
+        }
+        let first_pages = self.mender.keep_sums(&self.db, is_alone)?;
+        if is_alone {
+            self.commit_count.keep_spares(first_pages);
         }
         self.db.sync_each_commit(is_alone)?;
         // That stores the sums of its log.
@@ -66,6 +64,9 @@ impl Store {
     /// error. A member must start again, since its log may then lack commits that no sync has covered.
     pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
+        if self.was_alone != Some(true) {
+            self.sync_and_count()?;
+        }
         // Sums that are behind still mend, for as long as the log stays. Only a lack of room comes before that.
         if self.mender.cover(&self.db).is_err_and(|error| !error.is_lack_of_room())
             && !self.db.has_long_log()
@@ -73,11 +74,8 @@ impl Store {
         {
             return Ok(());
         }
-        if !self.mender.has_sums() {
-            self.sync_and_count()?;
-        }
         match self.db.checkpoint() {
-            Err(Error::Damaged(_)) if self.mender.has_sums() => self.db.empty_log_unchecked(&self.dir),
+            Err(Error::Damaged(_)) if self.was_alone == Some(true) => self.db.empty_log_unchecked(&self.dir),
             copied => copied,
         }
     }

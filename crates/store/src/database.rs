@@ -3,6 +3,7 @@
 //! `pages` finds a bad page, `mender` has `parity` give it back, and `commit_count` finds a log that has lost its end.
 
 pub mod commit_count;
+pub mod kept_log;
 pub mod mender;
 pub mod pages;
 pub mod parity;
@@ -387,6 +388,7 @@ impl Database {
             Err(error) if is_lack_of_room(&error) => write_what_the_disk_lacks(&log)?,
             copied => copied?,
         }
+        kept_log::keep(dir);
         sync_folder(dir)?;
         Self::open(dir, cipher)
     }

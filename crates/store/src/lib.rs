@@ -7,6 +7,7 @@
 //! | `commits` | The number of the last commit, which exposes a database that has lost its end, and sums over the log |
 //! | `parity` | Sums over the database's pages, which give back bad ones |
 //! | `versions` | The checksums of the pages that were written last, which expose a dropped write |
+//! | `last-writes` | The database's log under a second name |
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].

@@ -11,7 +11,7 @@ pub mod rekey;
 use crate::cipher::DiskKey;
 use crate::content::bodies::{self, Bodies, Extent, StoredContent, space};
 use crate::database::pages::{SUSPECT_MARK, VERSIONS_FILE};
-use crate::database::{self, Database, NewDatabase, Schema, commit_count, for_each, parity, sync_folder};
+use crate::database::{self, Database, NewDatabase, Schema, commit_count, for_each, kept_log, parity, sync_folder};
 use crate::error::unless_damaged;
 use crate::repair::BROKEN_LOG_FILE;
 use crate::upgrade::FIRST_ENCRYPTED;
@@ -110,6 +110,10 @@ pub fn resume(dir: &Path) -> Result<()> {
         set_former_aside(dir)?;
         shred(&replaced)?;
         shred(&dir.join(database::LOG_FILE))?;
+        // Not overwritten, since it may name the log that has been set aside.
+        if dir.join(kept_log::FILE).try_exists()? {
+            fs::remove_file(dir.join(kept_log::FILE))?;
+        }
         shred(&dir.join(BROKEN_LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
         // Without that file, a store takes itself for old.

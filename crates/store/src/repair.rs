@@ -24,7 +24,7 @@ use crate::backup::{Loss, unpack_salvaged, write_rows};
 use crate::content::bodies;
 use crate::database::commit_count::{self, CommitCount};
 use crate::database::pages::SUSPECT_MARK;
-use crate::database::{self, Database, FileId, NewDatabase, parity};
+use crate::database::{self, Database, FileId, NewDatabase, kept_log, parity};
 use crate::error::is_bad_sector;
 use crate::recover::read_live_rows;
 use crate::replica::group_log;
@@ -73,6 +73,7 @@ struct Ties {
 /// the parity. Failing that it is repaired, and failing that opened as it is. Another office's, or one that has lost
 /// its end, is refused.
 pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
+    kept_log::take_back_if_deleted(dir, || own_commits(&connect()?, owner))?;
     let examine = || {
         let unchecked = connect()?;
         CommitCount::open(dir, own_commits(&unchecked, owner)?)?;
@@ -161,13 +162,12 @@ pub fn repair_as(
     if !crate::recover::has_database(dir)? {
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
     }
+    let commits = || own_commits(&Database::unlock(database::connect(dir)?, key)?, owner);
+    kept_log::take_back_if_deleted(dir, commits)?;
     parity::Frames::pad(dir)?;
     let mended_pages = parity::mend_log(dir)? + parity::mend(dir)?;
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
-    let (commits, repair) = (
-        || own_commits(&Database::unlock(database::connect(dir)?, key)?, owner),
-        || repair_rows(lone_member, dir, owner, key, may_lose_mail),
-    );
+    let repair = || repair_rows(lone_member, dir, owner, key, may_lose_mail);
     let is_behind = || commits().and_then(|commits| Ok(commits < commit_count::counted(dir)?)).unwrap_or(false);
     let repair_whole = || commits().and_then(|commits| CommitCount::open(dir, commits)).and_then(|_| repair());
     let repaired = match log::with_every_commit(dir, repair_whole) {

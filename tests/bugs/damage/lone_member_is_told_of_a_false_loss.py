@@ -22,7 +22,7 @@ def test():
     id = hub.insist(field, b"the last write")
     hub.kill()
     if not CONTROL:
-        (hub.data / "store.db-wal").unlink()
+        (hub.data / "store.db-wal").write_bytes(b"")
     if hub.cli("repair", show=True).returncode == 0:
         return None
     said = must("repair", "--dir", hub.dir, "--lose-mail")

@@ -22,11 +22,16 @@ def wrong_refusal(office):
         return "a refusal has changed the store"
 
 
+def delete(log):
+    log.unlink()
+    log.with_name("last-writes").unlink()
+
+
 def test():
     net = Network(3, 48)
     net.ready()
     recipient, *senders = net.offices
-    for sender, lose in zip(senders, [lambda log: log.unlink(), lambda log: log.write_bytes(b"")], strict=True):
+    for sender, lose in zip(senders, [delete, lambda log: log.write_bytes(b"")], strict=True):
         recipient.stop()
         sender.insist(recipient, b"earlier")
         sender.restart()

@@ -23,7 +23,7 @@ def test():
     until(lambda: (a.data / "bodies").read_bytes() != before, 30, "its body is not erased")
     a.kill()
     if not CONTROL:
-        (a.data / "store.db-wal").unlink()
+        (a.data / "store.db-wal").write_bytes(b"")
     repair = a.cli("repair", "--lose-mail", show=True)
     need(repair.returncode == 0 and (CONTROL or "are lost" in repair.out), "no write was lost, or the repair failed")
     a.start()

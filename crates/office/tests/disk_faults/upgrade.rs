@@ -65,8 +65,8 @@ fn an_upgrade_that_fails_or_is_cut_off_at_any_call_loses_nothing() {
             let is_old_usable = header.starts_with(b"SQLite") && header[63] < 3;
             assert!(!(is_old_usable && dir.join("rebuilt/store.db").exists()), "{fixture}: call {nth}");
             assert!(contents(&dir) == whole, "{fixture}: call {nth}, {verdict:?}, crash: {is_crash}");
-            let files = std::fs::read_dir(&dir).unwrap().filter(|file| file.as_ref().unwrap().file_name() != "parity");
-            assert_eq!(files.count(), released::FILES.len());
+            let files = std::fs::read_dir(&dir).unwrap().map(|file| file.unwrap().file_name());
+            assert_eq!(files.filter(|name| name != "parity" && name != "last-writes").count(), released::FILES.len());
             disk.failures() > 0
         };
         let calls =

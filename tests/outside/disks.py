@@ -13,7 +13,17 @@ from processes import Node
 
 TELLTALES = (CANARY.encode(), b"payroll", b"office-")
 # These hold no bodies or keys.
-BOOKKEEPING = ("store.db*", "parity", "commits", "first", "traffic.json", "tokens-in-use", "group/*.log")
+BOOKKEEPING = (
+    "store.db*",
+    "last-writes",
+    "parity",
+    "versions",
+    "commits",
+    "first",
+    "traffic.json",
+    "tokens-in-use",
+    "group/*.log",
+)
 
 
 def contents(path: Path) -> Iterator[tuple[Path, bytes]]:

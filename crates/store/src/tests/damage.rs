@@ -21,6 +21,8 @@ fn stop(dir: &TempDir, store: Store, checkpointed: bool) -> Files {
         store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
     }
     drop(store);
+    // A copy would make it a second file, which damage to the log then missed.
+    fs::remove_file(dir.path().join(database::kept_log::FILE)).unwrap();
     read_files(dir.path())
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Any key passes here. The machine judges it against the roster, which changes while links live.
 
+mod suite;
+
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -36,7 +38,8 @@ pub struct Tls {
 impl Tls {
     pub fn new(identity: &Identity) -> Result<Self, Error> {
         let provider = CryptoProvider {
-            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
+            // Earlier versions know only the second. It shows who they are, and lets members upgrade in turn.
+            cipher_suites: vec![suite::suite(), aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
             ..aws_lc_rs::default_provider()
         };
@@ -99,7 +102,8 @@ pub fn proved_key(connection: &CommonState) -> Result<PublicKey, Error> {
 pub fn peer_key(connection: &CommonState) -> Result<PublicKey, Error> {
     let key = proved_key(connection)?;
     match connection.alpn_protocol() {
-        Some(ALPN) => Ok(key),
+        Some(ALPN) if connection.negotiated_cipher_suite().is_some_and(|it| it.suite() == suite::ID) => Ok(key),
+        Some(ALPN) => Err(PeerIncompatible::NoCipherSuitesInCommon.into()),
         Some(_) => Err(Error::Other(OtherError(Arc::new(OtherVersion(key))))),
         None => Err(Error::NoApplicationProtocol),
     }

@@ -117,12 +117,12 @@ fn a_client_that_does_not_name_the_protocol_is_refused() {
 #[test]
 fn an_older_or_a_newer_node_gets_no_link_and_is_known_by_its_key() {
     for offered in [&["1"][..], &["2", "1"], &["5", "other", "2", "1"], &["7", "other", "2", "1"]] {
-        gets_no_link_and_is_known(offered.iter().map(|name| format!("splitmesh/{name}").into()).collect());
+        for other in [tls, with_registered_suite] { gets_no_link_and_is_known(other, offered.iter().map(|name| format!("splitmesh/{name}").into()).collect()); }
     }
 }
 
-fn gets_no_link_and_is_known(offered: Vec<Vec<u8>>) {
-    let (mut client, mut server) = (ClientConfig::clone(&tls(1).client), rustls::ServerConfig::clone(&tls(2).server));
+fn gets_no_link_and_is_known(other: fn(u8) -> Tls, offered: Vec<Vec<u8>>) {
+    let (mut client, mut server) = (ClientConfig::clone(&other(1).client), rustls::ServerConfig::clone(&other(2).server));
     (client.alpn_protocols, server.alpn_protocols) = (offered.clone(), offered);
     let old_key = |session: &Session| OtherVersion::behind(&session.peer().unwrap_err()).map(|old| old.0);
 
@@ -139,9 +139,20 @@ fn gets_no_link_and_is_known(offered: Vec<Vec<u8>>) {
     assert_eq!(old_key(&old_server), Some(identity(1).public()));
 }
 
-/// An open bug. A fork stands for the second copy of a memory image.
+/// As versions up to 0.6 have it.
+fn with_registered_suite(seed: u8) -> Tls {
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384];
+    Tls::with_provider(&identity(seed), CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "the records give away the sum of their plaintexts")]
+fn no_link_runs_under_a_suite_that_a_repeated_nonce_breaks() {
+    let refusal = shake_hands(&with_registered_suite(1), usize::MAX).err();
+    assert_eq!(refusal, Some(rustls::PeerIncompatible::NoCipherSuitesInCommon.into()));
+}
+
+/// A fork stands for the second copy of a memory image.
+#[test]
 #[allow(unsafe_code)]
 fn two_copies_of_an_open_link_use_no_key_stream_twice() {
     use std::io::{Read, Write};

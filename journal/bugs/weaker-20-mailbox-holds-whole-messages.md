@@ -27,5 +27,4 @@ other the sealed message XORed with them. Each resealing draws new bytes. Mail i
 roster entry and parcel, and mail that waits while either mailbox is down. Each part is an ordinary parcel with its own key and ledger, so R18 holds.
 Offices with one mailbox go on as now. The page's other objections are costs, and not promises.
 
-**Erasing old sealing keys (K14).** Looked at, and not built. There is no old key to erase: `KemKey::derive` makes the only one from the office's seed, which is what lets an office that was restored from an old backup open its held mail.
-Keys that can be erased must be drawn, stored, copied to members, kept out of backups and published ahead to senders that are away. That is no small change, and a lost key would strand held mail.
+**Erasing old sealing keys (K14).** [Built](../sealing-keys.md). Mail that was fetched or has expired stays shut to a later seizure.

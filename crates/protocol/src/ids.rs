@@ -30,6 +30,13 @@ impl StoreId {
         Some(Self::new(entry.former_keys.first().copied().unwrap_or(entry.key), Epoch::store(None)))
     }
 
+    /// For a route: the store of the office's mailbox. What that holds is void too once the office has lost its sealing keys.
+    pub(crate) fn of_mailbox(roster: &Roster, office: OfficeId) -> Option<Self> {
+        let named = roster.mailbox(office)?;
+        Self::in_roster(roster, named.office())
+            .map(|Self(id)| Self(NonZeroU64::MIN | (id.get() ^ named.series.unwrap_or(0))))
+    }
+
     pub fn in_roster(roster: &Roster, office: OfficeId) -> Option<Self> {
         Some(Self::new(roster.office(office)?.key, Epoch::store(roster.epoch(office))))
     }

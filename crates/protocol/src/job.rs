@@ -58,6 +58,8 @@ pub(crate) enum Work {
         purpose: Purpose,
     },
     Seal(Box<Sealing>),
+    /// Of a sealing key.
+    DrawSeed,
     /// Writes so many bytes of arriving mail to the scratch disk.
     Spill {
         scratch: Option<Arc<dyn Scratch>>,
@@ -104,6 +106,7 @@ pub(crate) enum Output {
     Joined(Result<Vec<Content>, Error>),
     Drawn(Result<Drawn, Error>),
     Sealed(Result<Vec<Bytes>, Error>),
+    Seed(Result<[u8; 32], Error>),
     Spilled(usize, io::Result<()>),
     ReadBack(Vec<Vec<u8>>),
     Logged(Logged),
@@ -122,6 +125,7 @@ impl Job {
             Work::Draw { columns, rows, .. } => (columns.end - columns.start) as usize * rows,
             Work::Spill { bytes, .. } | Work::ReadBack(_, bytes) => *bytes,
             Work::Log(work) => work.bytes(),
+            Work::DrawSeed => 0,
             Work::Seal(sealing) => sealing.mail.iter().map(|(_, content)| content.body.len()).sum(),
         }
     }
@@ -174,6 +178,7 @@ impl Job {
                 Output::Spilled(bytes, scratch.and_then(|it| extents.iter().try_for_each(|extent| extent.spill(&*it))))
             }
             Work::ReadBack(bodies, _) => bodies.load().map_or_else(Output::Unreadable, Output::ReadBack),
+            Work::DrawSeed => Output::Seed(entropy.secret()),
             Work::Log(work) => Output::Logged(work.run()),
         };
         Done { peer, ticket, output }

@@ -6,12 +6,14 @@
 //! | | seals its mail, at a pace that the mailbox can take | `depositor`, `pace` |
 //! | the mailbox | holds a parcel, or refuses it | `mailroom` |
 //! | the recipient | opens mail, and answers with receipts | `opener` |
+//! | | renews and erases the keys that mail is sealed to | `keyring` |
 //!
 //! `parcel` has the format. Both routes share the sender's `Outbox` and the recipient's [`crate::order::Cursors`], which
 //! decide on order and repeats. The modules named `mailbox` in `office` and `conversation` only connect these parts.
 
 mod absence;
 mod depositor;
+mod keyring;
 mod mailroom;
 mod opener;
 mod pace;
@@ -20,6 +22,8 @@ mod rejection_note;
 
 pub(crate) use absence::Absence;
 pub(crate) use depositor::{Depositor, SealingTurn, parcel_for};
+pub use keyring::Keyring;
+pub(crate) use keyring::{Review, Step};
 pub(crate) use mailroom::{Disposal, Mailroom};
 pub use opener::OwedReceipt;
 pub(crate) use opener::{Opener, Outcome, SealedMail};

@@ -24,6 +24,11 @@ impl KemKey {
         Self(Arc::new(blake3::derive_key("splitmesh 2 mailbox key", identity_seed).into()))
     }
 
+    /// Nobody can make it again once `seed` is erased. A successor that takes over the store gets another.
+    pub fn drawn(identity_seed: &[u8; 32], seed: &[u8; 32]) -> Self {
+        Self::derive(blake3::keyed_hash(seed, identity_seed).as_bytes())
+    }
+
     pub fn public(&self) -> Vec<u8> {
         self.0.encapsulation_key().to_bytes().to_vec()
     }

@@ -25,6 +25,7 @@ use crate::error::unless_damaged;
 use crate::history::{Table, Watchers};
 use crate::placed::{Copies, Gathering, Peers, Sealer};
 use crate::recover::read_live_rows;
+use crate::tables::rows::{Record, RecordKey};
 use crate::{Pins, Result, upgrade};
 use history::HistoryCopy;
 use outlet::Outlet;
@@ -162,6 +163,7 @@ impl Backups {
                     let row = db.cipher.seal(&(db.totals()?, HAS_COLOPHON));
                     stream.send_entry(&Entry::Row { table, columns: vec![Column::Blob(&row)] })?
                 }
+                None if *name == "records" && tokens.is_some() => send_records_without_keys(&db, table, &mut stream)?,
                 None => send_table(&db, (table, name), &mut stream, salvage)?,
             }
         }
@@ -209,6 +211,20 @@ pub(crate) fn write_rows(unchecked: &Database, out: impl Write, loss: Loss) -> R
         }
     }
     Ok(stream.finish(Lacks::default(), None)?)
+}
+
+/// A backup outlives the erasing of sealing keys, and a restored store opens no mail that was sealed to them.
+fn send_records_without_keys(db: &Database, table: usize, stream: &mut EntryWriter<impl Write>) -> Result<()> {
+    let of_keys = db.cipher.record_column(&RecordKey::SealingKeys);
+    let none = db.cipher.seal(&Record::SealingKeys(Default::default()));
+    database::for_each(db, "SELECT * FROM records", [], |row| {
+        if row.get::<_, i64>(0)? == of_keys {
+            stream.add(&Entry::Row { table, columns: vec![Column::Integer(of_keys), Column::Blob(&none)] });
+        } else {
+            stream.add_row(table, row)?;
+        }
+        Ok(stream.send()?)
+    })
 }
 
 fn send_table(

@@ -20,7 +20,8 @@ use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, GivenKey, Header, Incoming, KeyReturn, Keying,
-    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, Staged, Start, Tables, Upload, UploadId, Watermark,
+    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, SealingKeys, Staged, Start, Tables, Upload, UploadId,
+    Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -335,6 +336,18 @@ impl Tables for Commit<'_> {
 
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
         self.put_record(RecordKey::Watermark(peer), Some(Record::Watermark(peer, watermark.clone())))
+    }
+
+    fn sealing_keys(&mut self) -> Result<SealingKeys> {
+        let Some(Record::SealingKeys(keys)) = self.store.db.record(RecordKey::SealingKeys)? else {
+            return Ok(SealingKeys::default());
+        };
+        Ok(keys)
+    }
+
+    fn put_sealing_keys(&mut self, keys: &SealingKeys) -> Result<()> {
+        self.store.has_erased_rows = true;
+        self.put_record(RecordKey::SealingKeys, Some(Record::SealingKeys(keys.clone())))
     }
 
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<()> {

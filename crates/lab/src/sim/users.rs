@@ -206,6 +206,18 @@ impl Sim {
         self.office_node(office).disk.tables.header
     }
 
+    /// Of all the parcels that ever passed the mailbox, how many messages of `from` the key and disk of `to` now open.
+    pub fn opened_by_seizure(&self, mailbox: usize, from: usize, to: usize) -> usize {
+        use splitmesh_protocol::wire::{Item, Keyring, Opened, PairSecret};
+        let (identity, theirs) =
+            (&self.host(Node::Office(to)).identity, self.host(Node::Office(from)).identity.public());
+        let secret = identity.agree(theirs).expect("both keys are sound");
+        let pair = PairSecret { secret, network: self.deployment.network.roster.network(), theirs };
+        let keys = Keyring::new(identity, self.office_node(to).disk.tables.sealing_keys.clone());
+        let opened = self.office_node(mailbox).hoarded().filter_map(|parcel| pair.open(identity, &keys, parcel));
+        opened.filter(|it| matches!(it, Opened::Mail(header, _) if matches!(header.item, Item::Message { .. }))).count()
+    }
+
     pub fn answer_to(&self, row: usize) -> Answer {
         self.office_node(self.workload.traffic[row].from).answers.get(&row).copied().unwrap_or(Answer::Awaited)
     }

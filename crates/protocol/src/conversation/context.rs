@@ -139,6 +139,8 @@ pub(crate) enum Event {
     Challenged,
     /// It is there.
     Answered,
+    /// As this office's mailbox, it has no mail for it.
+    HoldsNothing,
     /// The peer has had mail from an incarnation that this store does not know.
     StoreIsBehind(Latest),
     /// A share has taken so much more memory.

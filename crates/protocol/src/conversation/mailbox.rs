@@ -4,14 +4,13 @@ use super::context::Context;
 use super::receive::Arrival;
 use super::state::{Announcement, Conversation, Needs};
 use crate::ids::short_hash;
-use crate::mailbox::{Address, Opened, Outcome, SealedMail, parcel_for};
+use crate::mailbox::{Address, Keyring, Opened, Outcome, SealedMail, parcel_for};
 use crate::store::{Command, GivenKey, Handling, Incoming, ParcelWord};
 use crate::{StoreId, Stream, Time, Warning};
 use bytes::Bytes;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::KemKey;
 
 impl Conversation {
     /// For the conversation with the office that passes parcels on.
@@ -45,9 +44,11 @@ impl Conversation {
     }
 
     /// For the conversation with the office that the parcel says it is from.
-    pub fn open_parcel(&mut self, cx: &mut Context, own: &KemKey, parcel: Incoming, bytes: &[u8]) -> ParcelWord {
+    pub fn open_parcel(&mut self, cx: &mut Context, own: &Keyring, parcel: Incoming, bytes: &[u8]) -> ParcelWord {
         let identity = cx.links.identity();
         match self.keys.as_ref().and_then(|keys| Some((keys.for_parcels().open(identity, own, bytes)?, keys.theirs))) {
+            // Its sender seals it again, on the profile's word or after an inquiry.
+            None if !own.has_key_of(bytes) => {}
             // What an ended key sealed may be a thief's, and no receipt can go back to it.
             None if Address::is_of_mail(bytes) => cx.warn_about_peer(Warning::HeldMailDropped),
             None => {}

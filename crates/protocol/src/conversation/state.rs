@@ -287,7 +287,7 @@ impl Conversation {
             Change::Rejected(row, words) => self.on_rejected(row, words),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
-            Change::Deadlines(_) | Change::Stamped(..) | Change::Fetching => {}
+            Change::Deadlines(_) | Change::Stamped(..) | Change::Fetching | Change::SealingKeys(_) => {}
             Change::Leased(..)
             | Change::ForCarrier { .. }
             | Change::Received(..)

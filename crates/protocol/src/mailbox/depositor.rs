@@ -31,7 +31,7 @@ fn route(cx: &Context, outbox: &Outbox) -> Option<(OfficeId, Route)> {
     let mailbox = roster.mailbox(cx.peer).map(|named| named.office()).filter(|id| *id != cx.lineage.office)?;
     let may_go = cx.room.may_send && cx.lineage.is_current && outbox.queues().iter().any(is_mail);
     let sender = cx.lineage.store.filter(|_| may_go)?;
-    let (recipient, store) = (StoreId::in_roster(roster, cx.peer)?, StoreId::in_roster(roster, mailbox)?);
+    let (recipient, store) = (StoreId::in_roster(roster, cx.peer)?, StoreId::of_mailbox(roster, cx.peer)?);
     Some((mailbox, Route { sender, mailbox: store, recipient }))
 }
 

@@ -1,11 +1,10 @@
 //! An office's part in mailboxes: it names its own, says what becomes of each parcel, and gives conversations their turns to seal.
 
-use super::{Address, SealingTurn};
+use super::{Address, Addressee, Keyring, SealingTurn};
 use crate::link_manager::LinkManager;
-use crate::store::Labels;
+use crate::store::{Labels, SealingKeys};
 use crate::{MailboxStatus, MessageId, OfficeConfig, OfficeName, OfficeTuning, Time};
 use splitmesh_roster::{Identity, NamedMailbox, OfficeId, Roster, Update};
-use splitmesh_sharing::KemKey;
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) enum Disposal {
@@ -26,7 +25,7 @@ pub(crate) struct Mailroom {
     /// As the settings give it.
     name: Option<String>,
     quota_bytes: u64,
-    key: KemKey,
+    keyring: Keyring,
     /// The roster in which its profile was last found true.
     checked_digest: Option<u64>,
     fetching_until: Time,
@@ -41,13 +40,13 @@ pub(crate) struct Mailroom {
 }
 
 impl Mailroom {
-    pub fn new(identity: &Identity, config: &OfficeConfig) -> Self {
+    pub fn new(identity: &Identity, config: &OfficeConfig, keys: SealingKeys) -> Self {
         let (checked_digest, fetching_until, news_at, sealing, line) = Default::default();
         let (name, quota_bytes) = (config.mailbox.clone(), config.mailbox_quota_bytes);
         Self {
             name,
             quota_bytes,
-            key: KemKey::derive(&identity.seed()),
+            keyring: Keyring::new(identity, keys),
             checked_digest,
             fetching_until,
             tell_of_fetching_at: Time::ZERO,
@@ -58,8 +57,17 @@ impl Mailroom {
         }
     }
 
-    pub fn key(&self) -> &KemKey {
-        &self.key
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
+    pub fn adopt_keys(&mut self, identity: &Identity, keys: SealingKeys) {
+        self.keyring.adopt(identity, keys);
+        self.checked_digest = None;
+    }
+
+    pub fn wants_mailbox(&self) -> bool {
+        self.name.is_some()
     }
 
     /// This office's own.
@@ -67,18 +75,19 @@ impl Mailroom {
         self.name.as_ref().and_then(|_| roster.named_mailbox(own)).map(NamedMailbox::office)
     }
 
-    /// Makes the office's profile name the mailbox that its settings do. One that has been renamed stays named.
+    /// Makes the office's profile name the mailbox that its settings do, and its newest key. One that has been renamed stays named.
     pub fn corrected_profile(&mut self, own: OfficeId, identity: &Identity, roster: &Roster) -> Option<Update> {
         if self.checked_digest.replace(roster.digest()) == Some(roster.digest()) {
             return None;
         }
-        let wanted = match &self.name {
-            Some(name) => Some(roster.office_named(name)?).filter(|mailbox| *mailbox != own),
+        let published = roster.named_mailbox(own);
+        let mailbox =
+            self.name.as_ref().and_then(|name| roster.office_named(name).or(published.map(NamedMailbox::office)));
+        let wanted = match mailbox.filter(|mailbox| *mailbox != own) {
+            Some(mailbox) => Some(self.keyring.naming(mailbox, published)?),
             None => None,
         };
-        let is_true = wanted == roster.named_mailbox(own).map(NamedMailbox::office);
-        (!is_true)
-            .then(|| roster.sign_mailbox(identity, wanted.map(|id| NamedMailbox::new(id, self.key.public()))).ok())?
+        (wanted.as_ref() != published).then(|| roster.sign_mailbox(identity, wanted).ok())?
     }
 
     pub fn status(&self, own: OfficeId, links: &LinkManager) -> Option<MailboxStatus> {
@@ -120,6 +129,8 @@ impl Mailroom {
             _ if to == own && roster.office(from).is_some() => Disposal::Open { from },
             _ if to == own && roster.may_serve(carrier, own) => Disposal::FromStranger,
             _ if from != carrier || !is_in_force(from) => Disposal::Refuse,
+            // Its sender must not take it for held, since that key is about to be erased.
+            _ if Addressee::of(parcel).is_some_and(|it| it.has_retired_its_key(roster)) => Disposal::Refuse,
             _ if serves(to) || matches!(labels, Labels::Tombstone { .. }) => {
                 Disposal::Hold { to, quota_bytes: self.quota_bytes, labels }
             }

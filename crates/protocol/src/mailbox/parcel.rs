@@ -1,11 +1,11 @@
 //! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
 //!
 //! ```text
-//! address | kind | hash of the addressee's key: u64 LE | labels? | capsule? | encrypted(content | zeros | their count: u16 LE | signature) | tag
+//! address | kind | hash of the addressee's key: u64 LE | labels? | (hash of the sealing key | capsule)? | encrypted(content | zeros | their count: u16 LE | signature) | tag
 //! address | 3 | encrypted(receipt | signature) | tag
 //! ```
 
-use super::RejectionNote;
+use super::{Keyring, RejectionNote};
 use crate::conversation::Keys;
 use crate::ids::short_hash;
 use crate::store::{ClockOffset, Content, Era, Labels, ReplyKey};
@@ -17,8 +17,8 @@ use minicbor::{Decode, Decoder, Encode};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::{Identity, NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::{
-    CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, MIN_PAYLOAD, Purpose, SIGNATURE_LEN, TAG_LEN, TagKey,
-    encapsulate, is_readable,
+    CAPSULE_LEN, Entropy, Envelope, Error, MAX_BODY, MIN_PAYLOAD, Purpose, SIGNATURE_LEN, TAG_LEN, TagKey, encapsulate,
+    is_readable,
 };
 
 /// As 0.5 and 0.6 sealed it, with no hash of a key.
@@ -180,6 +180,8 @@ pub enum WordsKey<'a> {
 pub(crate) struct Addressee {
     pub office: OfficeId,
     key_hash: Option<u64>,
+    /// Only of a message or an inquiry. A tombstone erases mail whatever it is sealed to.
+    sealing_key: Option<u64>,
     is_of_mail: bool,
 }
 
@@ -187,7 +189,8 @@ impl Addressee {
     pub fn of(parcel: &[u8]) -> Option<Self> {
         let (kind, rest) = parcel.get(ADDRESS_LEN..)?.split_first()?;
         let key_hash = rest.first_chunk().filter(|_| *kind >= MAIL).map(|hash| u64::from_le_bytes(*hash));
-        Some(Self { office: Address::of(parcel)?.to, key_hash, is_of_mail: Address::is_of_mail(parcel) })
+        let sealing_key = sealing_key_of(parcel).filter(|_| *kind == MAIL);
+        Some(Self { office: Address::of(parcel)?.to, key_hash, sealing_key, is_of_mail: Address::is_of_mail(parcel) })
     }
 
     /// Its key is known to be revoked or replaced. Mail that names no key may be for any that the office has had.
@@ -195,7 +198,31 @@ impl Addressee {
         let Some(office) = roster.office(self.office) else { return false };
         let may_be_former = self.is_of_mail && !office.former_keys.is_empty();
         let is_other = |key| self.key_hash.map_or(may_be_former, |hash| hash != Era::key_hash(key));
-        Keys::in_force(roster, self.office).is_none_or(is_other)
+        Keys::in_force(roster, self.office).is_none_or(is_other) || self.has_retired_its_key(roster)
+    }
+
+    /// The parcel is sealed to another key than the one in its profile.
+    pub fn has_retired_its_key(self, roster: &Roster) -> bool {
+        self.sealing_key.zip(roster.named_mailbox(self.office)).is_some_and(|(hash, it)| hash != short_hash(&it.key))
+    }
+}
+
+/// The hash of the key that its capsule is for.
+fn sealing_key_of(parcel: &[u8]) -> Option<u64> {
+    let (_, at) =
+        labels_in(parcel).filter(|_| matches!(parcel[ADDRESS_LEN], MAIL | TOMBSTONE | REJECTIONS_FOR_PUBLIC_KEY))?;
+    parcel[at..].first_chunk().map(|hash| u64::from_le_bytes(*hash))
+}
+
+/// Returns the key's hash and the capsule, and the secret.
+fn encapsulate_to(public: &[u8], entropy: &mut dyn Entropy) -> Result<(Vec<u8>, [u8; 32]), Error> {
+    let (capsule, secret) = encapsulate(public, entropy)?;
+    Ok(([&short_hash(public).to_le_bytes()[..], &capsule].concat(), secret))
+}
+
+impl Keyring {
+    pub(crate) fn has_key_of(&self, parcel: &[u8]) -> bool {
+        self.find(sealing_key_of(parcel)).is_some()
     }
 }
 
@@ -342,7 +369,7 @@ impl PairSecret {
         let (envelope, mut described) = (content.envelope.encode()?, Vec::new());
         cbor::append(&(header, <&ByteSlice>::from(&envelope[..])), &mut described);
         let purpose = Purpose::default().and(public).and(&described).and(&content.body);
-        let (capsule, encapsulated) = encapsulate(public, &mut purpose.hedge(entropy))?;
+        let (capsule, encapsulated) = encapsulate_to(public, &mut purpose.hedge(entropy))?;
         let (kind, labels) = self.labels(header, &content.envelope);
         let mut parcel = self.head(author, kind, &[&labels[..], &capsule[..]].concat());
         let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
@@ -386,7 +413,7 @@ impl PairSecret {
             Some(WordsKey::Public(public)) => {
                 let mut hasher = blake3::Hasher::new_derive_key("splitmesh rejection capsule v1");
                 let drawn = hasher.update(&author.identity.seed()[..]).update(public).update(&plain).finalize_xof();
-                let (capsule, secret) = encapsulate(public, &mut Derived(drawn))?;
+                let (capsule, secret) = encapsulate_to(public, &mut Derived(drawn))?;
                 (self.head(author, REJECTIONS_FOR_PUBLIC_KEY, &capsule), secret)
             }
         };
@@ -398,16 +425,17 @@ impl PairSecret {
     }
 
     /// `None` unless the other office of this pair made it, for this one, and within the limits.
-    pub fn open(&self, identity: &Identity, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
+    pub fn open(&self, identity: &Identity, own: &Keyring, parcel: &[u8]) -> Option<Opened> {
         let kind = *parcel.get(ADDRESS_LEN)?;
-        let has_capsule = matches!(kind, UNPADDED_MAIL | MAIL | TOMBSTONE | REJECTIONS_FOR_PUBLIC_KEY);
-        let (_, labels_end) = labels_in(parcel)?;
-        let (head, sealed) = parcel.split_at_checked(labels_end + usize::from(has_capsule) * CAPSULE_LEN)?;
+        let ((_, labels_end), sealing_key) = (labels_in(parcel)?, sealing_key_of(parcel));
+        let has_capsule = sealing_key.is_some() || kind == UNPADDED_MAIL;
+        let capsule_at = labels_end + sealing_key.map_or(0, |_| KEY_HASH_LEN);
+        let (head, sealed) = parcel.split_at_checked(capsule_at + usize::from(has_capsule) * CAPSULE_LEN)?;
         let secret: &[u8] = match kind {
             RECEIPT => &[],
             REJECTIONS => &[0; 32],
             REJECTIONS_FOR_REPLY_KEY => &ReplyKey::new(identity, self.theirs).secret,
-            _ if has_capsule => &own.decapsulate(head.last_chunk()?),
+            _ if has_capsule => &own.find(sealing_key)?.decapsulate(head.last_chunk()?),
             _ => return None,
         };
         let plain = self.unseal(head, secret, sealed)?;

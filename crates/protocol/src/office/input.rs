@@ -55,6 +55,7 @@ impl Office {
             }
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,
+            Change::SealingKeys(keys) => return self.mailroom.adopt_keys(&self.identity, keys),
             Change::Fetching => return self.mailroom.note_fetching(now + self.tuning.office.fetching()),
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
             Change::ForCarrier { from, carrier, word } if self.owned.holds(carrier) => {
@@ -110,6 +111,7 @@ impl Office {
         self.now = now;
         match output {
             Output::Spilled(bytes, result) => self.on_spilled(peer, bytes, result),
+            Output::Seed(seed) => seed.into_iter().for_each(|seed| self.on_seed_drawn(seed)),
             Output::Logged(logged) => self.on_logged(logged),
             output if self.owned.holds(peer) => self.wake(peer, |it, cx| it.on_done(cx, ticket, output)),
             _ => {}

@@ -35,7 +35,7 @@ impl Office {
             && self.mailroom.may_owe_receipt(self.now, &self.tuning.office)
     }
 
-    fn own_mailbox(&self) -> Option<OfficeId> {
+    pub(super) fn own_mailbox(&self) -> Option<OfficeId> {
         self.mailroom.mailbox(self.id(), self.roster())
     }
 
@@ -123,8 +123,8 @@ impl Office {
     pub(super) fn open_parcel(&mut self, from: OfficeId, parcel: Incoming, bytes: &[u8]) {
         self.mailroom.note_news(self.now);
         if self.owned.holds(from) && self.may_open_parcels() {
-            let key = self.mailroom.key().clone();
-            let word = self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, bytes));
+            let keys = self.mailroom.keyring().clone();
+            let word = self.wake(from, |it, cx| it.open_parcel(cx, &keys, parcel, bytes));
             self.tell_carrier(from, parcel.id.from, word);
         }
     }

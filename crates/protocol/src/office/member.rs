@@ -20,6 +20,7 @@ impl Office {
             self.on_durable(now, self.tasks.issued());
         }
         self.announce_assignment();
+        self.mailroom.adopt_keys(&self.identity, std::mem::take(&mut stored.sealing_keys));
         self.deadlines.look_again(&stored.header);
         self.claims.on_stored_start(stored.header.start, &mut self.lineage);
         self.claims.adopt(stored.header.epoch_state, &mut self.lineage);

@@ -21,6 +21,7 @@ mod receive_memory;
 mod refusals;
 mod resuming;
 mod schedule;
+mod sealing_keys;
 mod send_memory;
 mod stamps;
 mod state;
@@ -62,6 +63,7 @@ pub struct Office {
     watch: JammerWatch,
     findings: FindingsDesk,
     mailroom: Mailroom,
+    key_upkeep: sealing_keys::KeyUpkeep,
     deadlines: deadlines::Deadlines,
     conversations: conversations::Conversations,
     agenda: agenda::Agenda,

@@ -34,6 +34,7 @@ impl Office {
                 self.agenda.wake_all(self.conversations.peers());
             }
         }
+        self.tend_sealing_keys();
         self.keep_profile_true();
         self.deadlines.leave_out_sleep(self.links.time_slept(), !is_plain, &mut self.events);
         let deadline = if self.owned.is_empty() {

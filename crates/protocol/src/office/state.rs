@@ -97,7 +97,8 @@ impl Office {
             health: HealthReports::new(identity, id, seed),
             watch: JammerWatch::new(seed),
             findings: Default::default(),
-            mailroom: Mailroom::new(identity, &config),
+            mailroom: Mailroom::new(identity, &config, stored.sealing_keys.clone()),
+            key_upkeep: Default::default(),
             deadlines: Deadlines::new(&stored.header),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),
@@ -271,6 +272,7 @@ impl Office {
                 self.outbound.on_probed(now, peer, Debt { asks: 0, shares }, self.probe_allowance())
             }
             Event::Challenged => self.inbound.on_challenge(now, &self.tuning.office),
+            Event::HoldsNothing => self.on_holds_nothing(peer),
             Event::Answered => self.outbound.on_answered(peer),
             Event::StoreIsBehind(latest) => {
                 let last = MessageId { from: self.id(), to: peer, incarnation: latest.incarnation, seq: latest.seq };

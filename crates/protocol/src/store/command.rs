@@ -223,6 +223,7 @@ pub enum Command {
     /// From the member that has shares from the office's mailbox, to those that answer the senders.
     TellOfFetching,
     MakeWayForUpload(Vec<UploadId>, super::Successor),
+    SetSealingKeys(super::SealingKeys),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -311,7 +312,7 @@ impl Command {
             | Self::ErasePieces(_)
             | Self::EraseKeys(..)
             | Self::MarkQuiet { .. } => {}
-            Self::ForgetWords(..) | Self::SetReplyKey(..) => {}
+            Self::ForgetWords(..) | Self::SetReplyKey(..) | Self::SetSealingKeys(_) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -384,7 +385,7 @@ impl Command {
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
-            Self::TellOfFetching => None,
+            Self::TellOfFetching | Self::SetSealingKeys(_) => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. }
             | Self::Stop
@@ -476,6 +477,7 @@ pub enum Change {
     },
     ReceiptOwed(OfficeId, OwedReceipt),
     Fetching,
+    SealingKeys(super::SealingKeys),
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
     /// No message up to this order awaits a stamp.

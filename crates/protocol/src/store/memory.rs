@@ -2,7 +2,8 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, Header, Incoming, Inconsistent, KeyReturn,
-    Keying, Lease, LeaseKey, Outbox, OutboxUsage, Outgoing, Staged, Start, Stored, Tables, Upload, UploadId, Watermark,
+    Keying, Lease, LeaseKey, Outbox, OutboxUsage, Outgoing, SealingKeys, Staged, Start, Stored, Tables, Upload,
+    UploadId, Watermark,
 };
 use crate::{MessageId, QueueId};
 use bytes::Bytes;
@@ -43,6 +44,7 @@ pub struct MemoryTables {
     pub staged: BTreeMap<(UploadId, Staged), Bytes>,
     uploads: BTreeMap<UploadId, Upload>,
     key_return: Option<KeyReturn>,
+    pub sealing_keys: SealingKeys,
     by_position: BTreeMap<(QueueId, u64), MessageId>,
     by_deadline: BTreeMap<(Deadline, u64), MessageId>,
     by_retry_key: BTreeMap<[u8; 16], (MessageId, [u8; 16])>,
@@ -77,6 +79,7 @@ impl MemoryTables {
             watermarks: self.watermarks.clone(),
             reply_keys: self.reply_keys.clone(),
             key_return: self.key_return,
+            sealing_keys: self.sealing_keys.clone(),
             ..Stored::default()
         };
         self.by_position.values().for_each(|id| stored.add_outgoing(&self.sent[id].message));
@@ -276,6 +279,15 @@ impl Tables for MemoryTables {
 
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
         self.watermarks.insert(peer, watermark.clone());
+        Ok(())
+    }
+
+    fn sealing_keys(&mut self) -> Result<SealingKeys> {
+        Ok(self.sealing_keys.clone())
+    }
+
+    fn put_sealing_keys(&mut self, keys: &SealingKeys) -> Result<()> {
+        self.sealing_keys = keys.clone();
         Ok(())
     }
 

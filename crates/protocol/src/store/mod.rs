@@ -20,6 +20,7 @@ pub mod outline;
 mod parcels;
 mod rejections;
 mod rows;
+mod sealing_keys;
 mod stored;
 mod tables;
 #[cfg(test)]
@@ -54,6 +55,8 @@ pub use rows::{
     KeyReturn, Keying, Losses, Numbering, Outgoing, PatchKeying, Progress, Reason, Round, Route, Start, is_disk_short,
 };
 pub(crate) use rows::{charge_for, inbox_disk_for};
+pub(crate) use sealing_keys::SealingKey;
+pub use sealing_keys::SealingKeys;
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
 pub(crate) use unfinished::Fit;

@@ -21,6 +21,7 @@ pub struct Stored {
     pub watermarks: BTreeMap<OfficeId, Watermark>,
     pub reply_keys: BTreeMap<OfficeId, super::GivenKey>,
     pub key_return: Option<KeyReturn>,
+    pub sealing_keys: super::SealingKeys,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.

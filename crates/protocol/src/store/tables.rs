@@ -2,7 +2,7 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, GivenKey, Header, Incoming, KeyReturn, Keying,
-    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, Staged, Start, Upload, UploadId, Watermark,
+    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, SealingKeys, Staged, Start, Upload, UploadId, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -104,6 +104,9 @@ pub trait Tables {
     fn put_decided_claims(&mut self, row: u16, claims: DecidedClaims) -> Result<(), Self::Error>;
     fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<(), Self::Error>;
     fn put_key_return(&mut self, key_return: KeyReturn) -> Result<(), Self::Error>;
+    fn sealing_keys(&mut self) -> Result<SealingKeys, Self::Error>;
+    /// Those that it replaces are erased.
+    fn put_sealing_keys(&mut self, keys: &SealingKeys) -> Result<(), Self::Error>;
     fn put_reply_key(&mut self, peer: OfficeId, key: GivenKey) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
     /// An incarnation that has ended, by its number.

@@ -124,6 +124,11 @@ pub struct OfficeTuning {
     // Mailboxes.
     /// How long an office tries to pass a parcel on. Mail that outlasts this is sealed again.
     pub parcel_life: Time,
+    /// A sealing key serves so long. Each new one goes to every node, so it is at least the second for each office.
+    pub sealing_key_life: Time,
+    pub sealing_key_spacing: Time,
+    /// For its mailbox to hear of the next, and refuse mail that is sealed to this one.
+    pub sealing_key_grace: Time,
     /// What is sealed at once. Two such batches may be on their way to a mailbox, for each recipient and priority.
     pub deposit_bytes: usize,
     /// The pauses before a mailbox that refused is tried again: the first and the longest.
@@ -369,6 +374,9 @@ impl Default for OfficeTuning {
             retry_pause: seconds(1),
 
             parcel_life: seconds(30 * 24 * 3600),
+            sealing_key_life: seconds(24 * 3600),
+            sealing_key_spacing: seconds(200),
+            sealing_key_grace: seconds(60),
             deposit_bytes: 1024 * KIB,
             deposit_pauses: [seconds(1), seconds(900)],
             refused_kbit_s: 32,

@@ -14,7 +14,7 @@ mod report;
 mod spend;
 mod tag_checker;
 
-pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader};
+pub use crate::mailbox::{Address, Item, Keyring, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader};
 pub use crate::mailbox::{Heard, RejectionNote, Words, WordsKey};
 pub use authorship::{Author, AuthorsKey, ControlSignature, Signature};
 pub use bits::Bits;

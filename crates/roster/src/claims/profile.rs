@@ -81,11 +81,18 @@ pub struct NamedMailbox {
     /// The public key that mail for the office is sealed to.
     #[cbor(n(1), with = "minicbor::bytes")]
     pub key: Vec<u8>,
+    /// It changes when the office has lost its last key, so that senders seal their held mail again.
+    #[n(2)]
+    pub series: Option<u64>,
 }
 
 impl NamedMailbox {
     pub fn new(office: OfficeId, key: Vec<u8>) -> Self {
-        Self { office: office.0, key }
+        Self { office: office.0, key, series: None }
+    }
+
+    pub fn in_series(self, series: Option<u64>) -> Self {
+        Self { series, ..self }
     }
 
     pub fn office(&self) -> OfficeId {

@@ -10,7 +10,7 @@ use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, GivenKey, Header, Incoming, KeyReturn, Lease,
-    LeaseKey, Numbering, Outgoing, Progress, Start, Stored, Upload, UploadId, Watermark,
+    LeaseKey, Numbering, Outgoing, Progress, SealingKeys, Start, Stored, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -416,6 +416,7 @@ pub enum Record {
     Failures(Vec<super::failures::Failures>),
     /// A repair has given up idempotency keys.
     HasLostKeys,
+    SealingKeys(SealingKeys),
 }
 
 /// Where a member's store stands in its office's log.
@@ -449,6 +450,7 @@ pub enum RecordKey {
     ReplyKey(OfficeId),
     Failures,
     HasLostKeys,
+    SealingKeys,
 }
 
 impl Record {
@@ -465,6 +467,7 @@ impl Record {
             Self::Lacking(_) => RecordKey::Lacking,
             Self::Failures(_) => RecordKey::Failures,
             Self::HasLostKeys => RecordKey::HasLostKeys,
+            Self::SealingKeys(_) => RecordKey::SealingKeys,
             Self::KeyReturn(_) => RecordKey::KeyReturn,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
@@ -479,6 +482,7 @@ impl Record {
             Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
             Self::ReplyKey(peer, key) => drop(stored.reply_keys.insert(peer, key)),
             Self::Upload(id, upload) => stored.usage.set_upload(id, Some(&upload)),
+            Self::SealingKeys(keys) => stored.sealing_keys = keys,
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
             Self::Start(start) => stored.starts.push(start),
             Self::Failures(_) | Self::HasLostKeys => {}

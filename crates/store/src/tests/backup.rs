@@ -145,3 +145,25 @@ fn take_a_snapshot_with_a_damaged_block(unsettled: Option<usize>) {
     let reader = open(copy.path(), 3).unwrap().0.reader().unwrap();
     assert!(ids.iter().all(|&id| matches!(reader.sent(id), Ok(Some(_)))), "a sound block was replaced");
 }
+
+#[test]
+fn sealing_keys_are_in_no_backup_and_in_no_file_once_replaced() {
+    let keys = |version: u64| -> store::SealingKeys {
+        let key = ([version as u8; 32], None::<u64>, None::<u64>, Duration::ZERO, None::<Duration>);
+        postcard::from_bytes(&crate::cipher::encode(&(version, vec![key]))).unwrap()
+    };
+    let (dir, mut store) = fresh();
+    apply(&mut store, [Command::SetSealingKeys(keys(1))]);
+    let (row, mut backup) = (store.db.cipher.seal(&crate::tables::rows::Record::SealingKeys(keys(1))), Vec::new());
+    store.backups().write(&mut backup).unwrap();
+    assert!(is_on_disk(dir.path(), &row) && position(&backup, &row).is_none());
+    let copy = tempfile::tempdir().unwrap();
+    restore(&backup[..], copy.path(), OWNER, &KEY, None).unwrap();
+    assert_eq!(open(copy.path(), 2).unwrap().1.sealing_keys, Default::default());
+
+    store.wipe_log().unwrap();
+    apply(&mut store, [Command::SetSealingKeys(keys(2))]);
+    assert!(store.has_erased_rows);
+    store.wipe_log().unwrap();
+    assert!(!is_on_disk(dir.path(), &row));
+}

@@ -33,6 +33,10 @@ impl Hoard {
 }
 
 impl OfficeNode {
+    pub fn hoarded(&self) -> impl Iterator<Item = &[u8]> {
+        self.hoard.0.iter().map(|draft| &draft.content.body[..])
+    }
+
     /// Left to choose, it most often takes a recent parcel, and now and then sends it back to the office that made it.
     pub fn replay_parcel(&mut self, context: &mut Context, nth: Option<usize>) {
         let (Some(process), hoard @ [_, ..]) = (&mut self.process, &self.hoard.0[..]) else { return };

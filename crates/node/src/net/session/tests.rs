@@ -117,12 +117,15 @@ fn a_client_that_does_not_name_the_protocol_is_refused() {
 #[test]
 fn an_older_or_a_newer_node_gets_no_link_and_is_known_by_its_key() {
     for offered in [&["1"][..], &["2", "1"], &["5", "other", "2", "1"], &["7", "other", "2", "1"]] {
-        for other in [tls, with_registered_suite] { gets_no_link_and_is_known(other, offered.iter().map(|name| format!("splitmesh/{name}").into()).collect()); }
+        for other in [tls, with_registered_suite] {
+            gets_no_link_and_is_known(other, offered.iter().map(|name| format!("splitmesh/{name}").into()).collect());
+        }
     }
 }
 
 fn gets_no_link_and_is_known(other: fn(u8) -> Tls, offered: Vec<Vec<u8>>) {
-    let (mut client, mut server) = (ClientConfig::clone(&other(1).client), rustls::ServerConfig::clone(&other(2).server));
+    let (mut client, mut server) =
+        (ClientConfig::clone(&other(1).client), rustls::ServerConfig::clone(&other(2).server));
     (client.alpn_protocols, server.alpn_protocols) = (offered.clone(), offered);
     let old_key = |session: &Session| OtherVersion::behind(&session.peer().unwrap_err()).map(|old| old.0);
 

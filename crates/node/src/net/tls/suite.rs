@@ -86,7 +86,11 @@ impl MessageEncrypter for RecordKey {
 }
 
 impl MessageDecrypter for RecordKey {
-    fn decrypt<'a>(&mut self, mut record: InboundOpaqueMessage<'a>, seq: u64) -> Result<InboundPlainMessage<'a>, Error> {
+    fn decrypt<'a>(
+        &mut self,
+        mut record: InboundOpaqueMessage<'a>,
+        seq: u64,
+    ) -> Result<InboundPlainMessage<'a>, Error> {
         let header = Aad::from(make_tls13_aad(record.payload.len()));
         let opened = self.key.open_in_place(self.nonce(seq), header, &mut record.payload);
         let len = opened.map_err(|_| Error::DecryptError)?.len();

@@ -108,6 +108,12 @@ impl Sender {
         self.outbox.queues().iter().filter(|queue| queue.id.stream == Stream::of_notes())
     }
 
+    /// This office is the peer's mailbox, and has passed on all its mail.
+    pub fn is_an_empty_mailbox(&self, cx: &Context) -> bool {
+        cx.links.roster().named_mailbox(cx.peer).is_some_and(|named| named.office() == cx.lineage.office)
+            && self.outbox.queues().iter().all(|queue| !queue.id.stream.is_of_parcels() || queue.is_empty())
+    }
+
     pub fn has_notes(&self) -> bool {
         self.notes().any(Queue::has_work)
     }

@@ -115,8 +115,7 @@ impl Outbox {
         };
         let roster = cx.links.roster();
         let store_of = |id| StoreId::in_roster(roster, id).filter(|_| roster.office(id).is_some_and(|it| !it.revoked));
-        let mailbox = roster.mailbox(cx.peer).and_then(|named| store_of(named.office()));
-        if (store_of(cx.peer), mailbox) != (Some(route.recipient), Some(route.mailbox)) {
+        if (store_of(cx.peer), StoreId::of_mailbox(roster, cx.peer)) != (Some(route.recipient), Some(route.mailbox)) {
             self.queues.iter_mut().for_each(|queue| queue.recall_copies(cx));
         }
     }

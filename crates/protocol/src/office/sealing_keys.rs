@@ -1,0 +1,77 @@
+//! Carries out the steps of an office's [`Keyring`](crate::mailbox::Keyring).
+
+use super::Office;
+use crate::job::{Job, Work};
+use crate::mailbox::{Review, Step};
+use crate::store::{Command, SealingKeys};
+use crate::{Task, Time};
+
+#[derive(Default)]
+pub(super) struct KeyUpkeep {
+    /// While a step is under way. One that fails is taken again.
+    paused_until: Time,
+    last_command: u64,
+    ask_mailbox_at: Time,
+    /// See [`Review::drained_at`].
+    drained_at: Time,
+}
+
+impl Office {
+    /// Among members it falls to the one that hears from the mailbox.
+    fn key_review(&self) -> Option<Review<'_>> {
+        let (roster, network_time) = (self.roster(), self.links.network_time(self.now)?);
+        let published = roster.named_mailbox(self.id());
+        let is_own = published.map_or(self.owned.keeper_since().is_some(), |named| self.owned.holds(named.office()));
+        (is_own && !self.is_stopping && !self.links.is_standing_down()).then_some(Review {
+            roster,
+            published,
+            wants_mailbox: self.mailroom.wants_mailbox(),
+            network_time,
+            drained_at: self.key_upkeep.drained_at,
+            tuning: &self.tuning.office,
+        })
+    }
+
+    /// It needs no timer of its own, since pings wake the office.
+    pub(super) fn tend_sealing_keys(&mut self) {
+        if self.now < self.key_upkeep.paused_until || self.lineage.highest_epoch.is_none() {
+            return;
+        }
+        let Some(review) = self.key_review() else { return };
+        match self.mailroom.keyring().next_step(&review) {
+            Some(Step::Draw) => self.tasks.push(Task::Work(Job { peer: self.id(), ticket: 0, work: Work::DrawSeed })),
+            Some(Step::Store(keys)) if self.links.roster_is_confirmed() => self.store_sealing_keys(keys),
+            Some(Step::Store(_)) => self.links.confirm_roster(self.now),
+            Some(Step::AskMailbox) if self.now >= self.key_upkeep.ask_mailbox_at => {
+                self.key_upkeep.ask_mailbox_at = self.now + self.tuning.office.inquiry_pauses[0];
+                self.greet_mailbox();
+            }
+            Some(Step::AskMailbox) | None => {}
+        }
+        self.key_upkeep.paused_until = self.now + self.tuning.office.retry_pause;
+    }
+
+    pub(super) fn on_seed_drawn(&mut self, seed: [u8; 32]) {
+        if let Some(review) = self.key_review()
+            && matches!(self.mailroom.keyring().next_step(&review), Some(Step::Draw))
+        {
+            self.store_sealing_keys(self.mailroom.keyring().with_drawn(seed, &review));
+        }
+    }
+
+    /// One at a time, or a disk that is stuck would gather them without end.
+    fn store_sealing_keys(&mut self, keys: SealingKeys) {
+        if self.key_upkeep.last_command <= self.tasks.durable() {
+            self.events.apply(Command::SetSealingKeys(keys));
+            self.handle_events(self.id());
+            self.key_upkeep.last_command = self.tasks.issued();
+        }
+    }
+
+    pub(super) fn on_holds_nothing(&mut self, peer: splitmesh_roster::OfficeId) {
+        if self.own_mailbox() == Some(peer) {
+            self.key_upkeep.drained_at = self.links.network_time(self.now).unwrap_or_default();
+            self.key_upkeep.ask_mailbox_at = Time::ZERO;
+        }
+    }
+}

@@ -1,6 +1,6 @@
 # Mail reads mailbox_full long after a cancel has emptied the mailbox
 
-**Open.** Found by an independent tester (a model) in 0.7.0. In 0.6.0 a cancel freed no room.
+Found by an independent tester (a model) in 0.7.0. In 0.6.0 a cancel freed no room.
 
 **Promise.** "Mail that does not fit waits at its sender as `mailbox_full`" (docs/mailboxes.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Pace::on_refused` pauses for as long as the message takes at 32 kbit/s. `on_buried` ends no pause.
 
-**Fix to try.** When a tombstone has erased a held copy, try the smallest refused message at once, as `Pace::on_held` does.
+**Fix.** When a tombstone is held, the smallest refused message of each priority is tried at once.
 
 **Test.** `mailboxes/cancel_leaves_mailbox_full.py`

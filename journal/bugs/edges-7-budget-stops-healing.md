@@ -12,9 +12,5 @@
 
 **Cost.** That copy's bytes come out of the reserve, with those of any mail that shares its train.
 
-**What is left.** A copy that comes by mailbox is a parcel like any other, so it waits for the budget. Read the other mail by id meanwhile.
-
-**Test of what is left.** `a_damaged_message_comes_again_by_mailbox_whatever_budget_is_spent` is expected to fail. No fix was built.
-
-**Weighed on paper.** An urgent parcel would pass every budget. But a file's erased pieces also count as damaged, so up to 2 GiB would stand before urgent mail in the mailbox's line.
-And a recipient notes a parcel that waits for room under its message's priority, which would no longer be that of its line.
+**By mailbox (K50).** The copy was a parcel like any other, and so was the inquiry by which its sender learned of the damage. The recipient now leaves a receipt unasked, and the copy goes as an urgent parcel.
+That holds for up to 8 messages of a queue, since a file's erased pieces count as damaged too, and 2 GiB must not stand before urgent mail. The test is `a_damaged_message_comes_again_by_mailbox_whatever_budget_is_spent`.

@@ -1,6 +1,6 @@
 # A recipient forgets stored cancels, and drops the held mail behind them
 
-**Open.** Found by an independent tester (a model) in 0.7.0. The mail has been stranded since ad284d78, which erases the cancelled parcels.
+Found by an independent tester (a model) in 0.7.0. The mail has been stranded since ad284d78, which erases the cancelled parcels.
 
 **Promise.** Once a message reads `held`, "its sender may then be switched off", and "Mail arrives in the recipient's next shift" (docs/mailboxes.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** With over 64 cursors, the first delivery runs `forget_settled`. A cursor that has only write-offs has passed nothing, so it counts as settled and goes first. Only the 64 tombstones in memory still act. The other channels' last notes lack their predecessors, and are refused.
 
-**Fix to try.** Forget no cursor that has a write-off at or past `next`, unless its sender has settled that too.
+**Fix.** A sealed header has no cursor forgotten that has a write-off ahead. An offer still does, since it lists all that is owed.
 
 **Test.** `mailboxes/forgotten_cancels_strand_held_mail.py`

@@ -20,6 +20,7 @@ A revocation won the race in all ten runs with a pause and at most 200 imported 
 **Fix.** Parcels are opened only while the rules are confirmed. One from an unknown office stays at the mailbox until more relays than there are jammers have shown this office's own lists, in answer to pings that left after it came.
 That costs a round of pings for each such parcel, during which that mailbox's other parcels may wait.
 
-**Left.** From the code, after an absence too short for the confirmation to lapse, a parcel can still race a revocation or a succession.
+**A short absence.** One too short for the confirmation to lapse still let a parcel race a revocation. So all held mail now waits for such answers, which costs a round trip for each train.
+Among members, it is the one that talks to the mailbox that asks. The test is the simulator's `held_mail_does_not_outrun_the_news_that_its_sender_is_revoked`.
 
 **Test.** `mailboxes/paused_recipient_drops_a_new_offices_mail.py` and `mailboxes/thiefs_held_mail_passes_unmarked_after_a_cut.py`.

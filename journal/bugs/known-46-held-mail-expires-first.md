@@ -5,9 +5,9 @@
 **How it showed.** Mail with a deadline of 90 days is held, and neither office comes for 32. The recipient finds nothing. The sender still has the
 mail, and hands it over again.
 
-**Test.** `tests/bugs/mailboxes/held_mail_expires_first.py` is expected to fail.
+**Test.** `tests/bugs/mailboxes/held_mail_expires_first.py`, and the simulator's `held_lines`.
 
-**Why it is open.** Two fixes were tried on paper. Keeping each parcel until its own deadline fails, since a parcel is refused once an earlier one of
+**Why it stayed open.** Two fixes were tried on paper. Keeping each parcel until its own deadline fails, since a parcel is refused once an earlier one of
 its channel, with a shorter deadline, has been erased. Keeping all parcels for the longest deadline fills an absent office's quota with expired mail,
 which it must then download, and keeps sealed copies for a thief of its key. A real fix has the mailbox keep a tombstone in place of each expired
 parcel, which it cannot make, since it cannot seal in the sender's name. The sender could leave one with each parcel.
@@ -25,7 +25,7 @@ tombstone with each parcel, which takes its place when it expires. The cost is a
 that the mailbox can see. The quota still bounds the disk. The figure in P122 must be reworded, but that figure is the bug itself, and mail with a
 deadline of up to 30 days is erased as now. None of the five promises or the rules is touched.
 
-**That fix, followed through the code.** It was not built, so the bug stays open. The reader is right that a fix is possible, but it needs four changes, and each alone does harm.
+**That fix, followed through the code.** The reader is right that a fix is possible, but it needs four changes, and each alone does harm.
 
 | change | without it |
 | --- | --- |
@@ -36,3 +36,8 @@ deadline of up to 30 days is erased as now. None of the five promises or the rul
 
 A smaller way to try: only a parcel with a long deadline asks for more, and its mailbox then keeps all of that sender's earlier parcels and notes too, until that sender's next renewal.
 That needs no tombstones, and leaves at most two copies. It keeps some expired mail past 30 days while both offices are away.
+
+**Fix.** A parcel asks to be kept until the last deadline of itself and of all sealed mail before it in its stream, for a year at most. So what expires at the mailbox is always a stream's beginning, and needs no tombstone:
+each long-lived header says by when all before it has expired, and what its predecessor is from then on. A tombstone lives as long as what it withdraws. While such copies are held, a sender renews after 244 days and not 20, so there are two at most.
+
+**Cost.** Three bytes in each parcel. The mailbox learns a deadline of over 30 days, to the day. Mail behind a long-lived message of its channel stays as long.

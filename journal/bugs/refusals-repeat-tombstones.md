@@ -1,6 +1,6 @@
 # Each try of mail that has no room sends all its channel's tombstones again
 
-**Open.** Found by an independent tester (a model) in 0.7.0. 0.6.0 has it too.
+Found by an independent tester (a model) in 0.7.0. 0.6.0 has it too.
 
 **Promise.** "Mail that does not fit waits at its sender as `mailbox_full`" (docs/mailboxes.md). Urgent mail has its own room.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Queue::recall_from` always calls `ask_again`, which forgets that any tombstone is held. A refusal and `on_no_room` both call it. The mailbox keeps every repeat.
 
-**Fix to try.** Keep `buried` when nothing suggests that the mailbox has lost a parcel. Or have a tombstone replace an earlier one for the same labels.
+**Fix.** A refusal, or a lack of room, recalls copies and leaves tombstones alone.
 
 **Test.** `mailboxes/refusals_repeat_tombstones.py`, `mailboxes/short_disk_repeats_tombstones.py`

@@ -1,6 +1,6 @@
 # Over 1,024 separate cancels strand later held mail
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** Once a message reads `held`, "its sender may then be switched off", and "Mail arrives in the recipient's next shift" (docs/mailboxes.md).
 
@@ -10,6 +10,8 @@
 
 We left the erasing in place: a delay is better than the delivery of cancelled mail.
 
-**Fix to try.** Let the mailbox tell, with the next parcel, which labels it erased before it, or keep a tombstone that found no room at the mailbox until the mail before it has come.
+**Fix.** A cursor stores 65,536 runs ahead, which is every second message of a mailbox's default quota. They no longer count against what it keeps of the past.
+
+**Cost.** The cursor's row grows by about 6 bytes a run, and is written with each delivery.
 
 **Test.** `mailboxes/scattered_cancels_strand_held_mail.py`

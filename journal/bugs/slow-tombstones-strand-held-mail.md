@@ -1,6 +1,6 @@
 # Cancels strand later held mail on a thin link
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** Once a message reads `held`, "its sender may then be switched off", and "Mail arrives in the recipient's next shift" (docs/mailboxes.md).
 
@@ -12,6 +12,6 @@
 
 **Cost.** Other mail waits behind all senders' notes.
 
-**Fix to try.** Have the mailbox keep a sender's mail back while a tombstone of that sender which erased something is undelivered. That delays nobody else, so it needs no bound.
+**Fix.** A tombstone that finds its mail at the mailbox is stored with that mail's line, and the line waits for it without bound. Urgent mail thus waits only if its own sender has cancelled urgent mail.
 
 **Test.** `mailboxes/slow_tombstones_strand_held_mail.py`

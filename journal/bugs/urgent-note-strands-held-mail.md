@@ -1,6 +1,6 @@
 # An urgent note makes a recipient drop the held mail that it has overtaken
 
-**Open.** Found by an independent tester (a model) in 0.7.0. 0.6.0 has it too.
+Found by an independent tester (a model) in 0.7.0. 0.6.0 has it too.
 
 **Promise.** Once a message reads `held`, "its sender may then be switched off", and "Mail arrives in the recipient's next shift" (docs/mailboxes.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The urgent header's `settled_below` has `on_released` forget the channels' cursors. The older parcels still name the collected notes as their predecessors. `has_predecessor` asks only the cursor, so they are refused, and the mailbox drops them.
 
-**Fix to try.** Have `settled_below` stop at any predecessor that an undelivered copy names. Or let only a header with no older mail owed make the recipient forget.
+**Fix.** A header says nothing of what has settled while its sender may have copies in another line, which it could overtake.
 
 **Test.** `mailboxes/urgent_note_strands_held_mail.py`

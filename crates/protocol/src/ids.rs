@@ -51,7 +51,9 @@ pub struct Stream(pub u64);
 impl Stream {
     /// Mail that names neither channel nor priority.
     pub const DEFAULT: Self = Self(Priority::Normal as u64);
-    const PARCEL_LINES: u64 = 1 << 16;
+    const MAIN_LINES: u64 = 1 << 16;
+    pub const SIDE_LINES: usize = 7;
+    const PARCEL_LINES: u64 = Self::MAIN_LINES * (1 + Self::SIDE_LINES as u64);
 
     pub fn of(envelope: &Envelope) -> Self {
         envelope.stream.map_or_else(|| Self::by_name(envelope), |number| Self(number << 2 | envelope.priority as u64))
@@ -95,7 +97,21 @@ impl Stream {
 
     /// For what a mailbox holds from one sender, so that it can wait while the others' goes on.
     pub fn of_parcels_from(sender: OfficeId, priority: Priority) -> Self {
-        Self::on_parcel_line(2 + u64::from(sender.0) % (Self::PARCEL_LINES - 2), priority)
+        Self::on_parcel_line(2 + u64::from(sender.0) % (Self::MAIN_LINES - 2), priority)
+    }
+
+    /// Beside one sender's main line, for a channel with a file, which may have to wait for room. They count from 1.
+    pub(crate) fn on_side_line(self, number: u8) -> Self {
+        let number = u64::from(number).min(Self::SIDE_LINES as u64);
+        Self::on_parcel_line(self.parcel_line() % Self::MAIN_LINES + number * Self::MAIN_LINES, self.priority())
+    }
+
+    pub(crate) fn main_line(self) -> Self {
+        if self.is_of_parcels() { self.on_side_line(0) } else { self }
+    }
+
+    pub(crate) fn is_side_line(self) -> bool {
+        self != self.main_line()
     }
 
     pub fn is_of_one_senders_parcels(self) -> bool {

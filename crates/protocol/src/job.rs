@@ -178,6 +178,8 @@ impl Job {
                 Output::Spilled(bytes, scratch.and_then(|it| extents.iter().try_for_each(|extent| extent.spill(&*it))))
             }
             Work::ReadBack(bodies, _) => bodies.load().map_or_else(Output::Unreadable, Output::ReadBack),
+            // A new store's new key would stop a replay too.
+            Work::DrawSeed if is_planted(Bug::IgnoreSealedEpoch) => Output::Seed(Ok([0; 32])),
             Work::DrawSeed => Output::Seed(entropy.secret()),
             Work::Log(work) => Output::Logged(work.run()),
         };

@@ -29,5 +29,7 @@ pub use opener::OwedReceipt;
 pub(crate) use opener::{Opener, Outcome, SealedMail};
 pub(crate) use pace::NotePace;
 pub(crate) use parcel::Addressee;
-pub use parcel::{Address, Item, Opened, PairSecret, Receipt, SealedDeadline, SealedHeader, WordsKey};
+pub use parcel::{
+    Address, Item, Keeping, Opened, Outlasts, PairSecret, Receipt, SealedDeadline, SealedHeader, WordsKey,
+};
 pub use rejection_note::{Heard, RejectionNote, Words};

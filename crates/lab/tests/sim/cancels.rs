@@ -1,8 +1,9 @@
 //! A cancel stops held mail wherever the two offices are, and costs the mail around it nothing.
 
-use crate::mailboxes::{MAILBOX, await_held, day, recipient_away, shift, workload};
+use crate::mailboxes::{MAILBOX, THIRD, await_held, day, recipient_away, shift, workload};
 use crate::support::*;
 use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::store::{Progress, Reason};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum When {
@@ -75,4 +76,42 @@ fn while_both_are_on() {
 #[test]
 fn while_the_mailbox_takes_nothing() {
     cancel_each(When::MailboxTakesNothing);
+}
+
+#[test]
+fn after_the_recipient_has_named_another_mailbox_or_none() {
+    let mut workload = workload();
+    workload.offices[SENDER].mailbox = Some(THIRD);
+    for next in [Some(THIRD), None] {
+        let mut sim = recipient_away(&workload);
+        let rows = send_many(&mut sim, 2, 100);
+        await_held(&mut sim, &rows);
+        act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Stop(office(SENDER))]);
+        sim.set_mailbox(RECIPIENT, next);
+        shift(&mut sim, RECIPIENT, minutes(1));
+        shift(&mut sim, SENDER, ms(10));
+        sim.cancel(rows[0]);
+        sim.run_for(minutes(1));
+        act(&mut sim, [Action::Stop(office(SENDER)), Action::Stop(office(THIRD)), Action::Start(office(MAILBOX))]);
+        shift(&mut sim, RECIPIENT, minutes(1));
+        act(&mut sim, [Action::Start(office(if next.is_some() { THIRD } else { SENDER }))]);
+        sim.run_for(minutes(1));
+        assert_eq!(rows_read(&sim), [rows[1]], "{next:?}: {:?}, {:?}", sim.progress(rows[1]), sim.activity(rows[1]));
+        assert!(sim.unsettled(MAILBOX).all(|parcel| parcel.id.to.0 as usize != RECIPIENT));
+    }
+}
+
+/// Nothing that is on can learn of the cancel, so it must not claim to have worked.
+#[test]
+fn one_that_no_mailbox_hears_stays_unconfirmed() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Stop(office(MAILBOX))]);
+    sim.cancel(row);
+    sim.run_for(minutes(10));
+    assert_eq!(sim.progress(row), Some(Progress::Overdue(Reason::Cancelled)));
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Start(office(MAILBOX))]);
+    day(&mut sim);
+    assert_eq!((rows_read(&sim), sim.progress(row)), (vec![row], Some(Progress::Collected)));
 }

@@ -199,9 +199,7 @@ fn a_sender_that_goes_back_to_the_middle_of_a_file_sends_it_once() {
     }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the other channel's mail waits")]
 fn a_held_file_without_room_stops_no_other_channel() {
     let mut sim = recipient_away(&workload());
     leave_room(&mut sim, 20);
@@ -314,9 +312,7 @@ fn stalled_file(members: Option<u16>) -> Sim {
     sim
 }
 
-/// An open bug. Each piece begins the file's patience anew.
 #[test]
-#[should_panic(expected = "the trickling file keeps its room")]
 fn a_file_that_only_trickles_gives_way_too() {
     let gives_way = |trickles| {
         let mut sim = stalled_file(None);
@@ -336,9 +332,7 @@ fn a_file_that_only_trickles_gives_way_too() {
     assert!(gives_way(true), "the trickling file keeps its room");
 }
 
-/// An open bug. A member knows only its own conversations' idle files.
 #[test]
-#[should_panic(expected = "the other member's file keeps its room")]
 fn a_silent_senders_file_gives_way_to_one_at_another_member() {
     let gives_way = |members| {
         let mut sim = stalled_file(Some(members));

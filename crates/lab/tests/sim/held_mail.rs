@@ -224,9 +224,7 @@ fn shares_of_mail_that_its_sender_has_lost_go_once_that_writes_by_mailbox() {
     assert!(sim.logged_transfers(RECIPIENT) == 0, "its shares stay in the log");
 }
 
-/// An open bug. The copy is a parcel like any other.
 #[test]
-#[should_panic(expected = "the copy waits for the budget")]
 fn a_damaged_message_comes_again_by_mailbox_whatever_budget_is_spent() {
     let is_healed = |is_spent| {
         let mut sim = recipient_away(&workload());

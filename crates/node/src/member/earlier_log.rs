@@ -12,8 +12,8 @@ use serde::Deserialize;
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{Manifest, Report};
 use splitmesh_protocol::store::{
-    self, Contact, Content, Draft, EpochState, Era, Floor, KeyReturn, Keying, LeaseKey, Limits, Reason, Verdict,
-    Watermark, outline,
+    self, Content, Draft, EpochState, Era, Floor, KeyReturn, Keying, LeaseKey, Limits, Reason, Verdict, Watermark,
+    outline,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, Readiness, Stream, Time};
 use splitmesh_roster::OfficeId;
@@ -89,7 +89,7 @@ enum Command {
     Key(Option<Train>, Exposure),
     WithdrawAtOnce(QueueId, Ranges, Reason),
     SettleAtOnce(QueueId, Ranges, Verdict),
-    SetContact(OfficeId, Contact),
+    SetContact(OfficeId, store::earlier::Contact),
     Deliver(MessageId, #[serde(with = "outline::content")] Content, bool, u64, Era),
     Heal(MessageId, #[serde(with = "outline::content")] Content),
     Skip(QueueId, u64),
@@ -206,7 +206,7 @@ impl Command {
             Self::Settle(queue, positions, verdict) | Self::SettleAtOnce(queue, positions, verdict) => {
                 New::Settle { queue, positions, verdict }
             }
-            Self::SetContact(peer, contact) => New::SetContact(peer, contact),
+            Self::SetContact(peer, contact) => New::SetContact(peer, contact.into()),
             Self::Deliver(id, content, in_doubt, rank, era) => {
                 New::Deliver { id, content, in_doubt, is_direct: false, rank, era }
             }

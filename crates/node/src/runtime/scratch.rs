@@ -15,7 +15,7 @@ use splitmesh_store::random;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
@@ -79,6 +79,11 @@ impl Scratch for ScratchFile {
             written.shared.file.write_all_at(&sealed, place.start)?;
         }
         Ok(Box::new(written))
+    }
+
+    fn disk(&self) -> u64 {
+        let open = self.open.lock().upgrade();
+        open.map_or(0, |shared| shared.file.metadata().map_or(u64::MAX, |file| file.blocks() * 512))
     }
 }
 

@@ -18,15 +18,19 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const PREFIX: &str = "arriving-";
+const BLOCK: u64 = 4096;
 const SALT_LEN: usize = 32;
 
 pub struct ShareFiles {
     folder: PathBuf,
     disk_key: DiskKey,
     files: Mutex<BTreeMap<LogName, ShareFile>>,
+    /// Outside the lock, which is held across writes.
+    disk: AtomicU64,
 }
 
 /// It is opened for each use, since a hub can have thousands.
@@ -34,6 +38,8 @@ struct ShareFile {
     path: PathBuf,
     key: ValueKey,
     first_frame_at: u64,
+    /// Its length, and a block for rounding.
+    disk: u64,
 }
 
 impl ShareFiles {
@@ -47,7 +53,8 @@ impl ShareFiles {
                 None => erase(&path)?,
             }
         }
-        Ok(Self { folder: folder.into(), disk_key: disk_key.clone(), files: Mutex::new(files) })
+        let disk = AtomicU64::new(files.values().map(|file| file.disk).sum());
+        Ok(Self { folder: folder.into(), disk_key: disk_key.clone(), disk, files: Mutex::new(files) })
     }
 
     pub fn erase_all(folder: &Path) -> io::Result<()> {
@@ -98,7 +105,7 @@ impl ShareFile {
         let header = [&salt[..], &record(key.seal(&(name.from, name.transfer.0)))].concat();
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         file.write_all(&header).inspect_err(|_| _ = fs::remove_file(&path))?;
-        Ok(Self { path, key, first_frame_at: header.len() as u64 })
+        Ok(Self { path, key, first_frame_at: header.len() as u64, disk: 0 })
     }
 
     fn open(path: &Path, disk_key: &DiskKey) -> Option<(LogName, Self)> {
@@ -106,7 +113,8 @@ impl ShareFile {
         file.read_exact_at(&mut salt, 0).ok()?;
         let (key, (sealed, first_frame_at)) = (key_for(disk_key, salt), read_record(&file, SALT_LEN as u64)?);
         let (from, transfer): (OfficeId, u64) = key.open(&sealed)?;
-        Some((LogName { from, transfer: TransferId(transfer) }, Self { path: path.into(), key, first_frame_at }))
+        let disk = file.metadata().ok()?.len() + BLOCK;
+        Some((LogName { from, transfer: TransferId(transfer) }, Self { path: path.into(), key, first_frame_at, disk }))
     }
 }
 
@@ -117,12 +125,16 @@ impl ShareLog for ShareFiles {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(ShareFile::create(&self.folder, &self.disk_key, name)?),
         };
-        File::options().append(true).open(&file.path)?.write_all(&record(file.key.seal(&frame)))
+        let record = record(file.key.seal(&frame));
+        let growth = record.len() as u64 + if file.disk == 0 { file.first_frame_at + BLOCK } else { 0 };
+        file.disk += growth;
+        self.disk.fetch_add(growth, Relaxed);
+        File::options().append(true).open(&file.path)?.write_all(&record)
     }
 
     fn read(&self, name: LogName, cursor: u64) -> Option<(Vec<u8>, u64)> {
         let files = self.files.lock();
-        let ShareFile { path, key, first_frame_at } = files.get(&name)?;
+        let ShareFile { path, key, first_frame_at, .. } = files.get(&name)?;
         let (file, at) = (File::options().read(true).write(true).open(path).ok()?, cursor.max(*first_frame_at));
         let frame = read_record(&file, at).and_then(|(sealed, next)| Some((key.open(&sealed)?, next)));
         // A record that a crash has torn would hide all that is appended after it.
@@ -133,7 +145,14 @@ impl ShareLog for ShareFiles {
     }
 
     fn erase(&self, name: LogName) -> io::Result<()> {
-        self.files.lock().remove(&name).map_or(Ok(()), |file| erase(&file.path))
+        let Some(file) = self.files.lock().remove(&name) else { return Ok(()) };
+        let erased = erase(&file.path);
+        self.disk.fetch_sub(file.disk, Relaxed);
+        erased
+    }
+
+    fn disk(&self) -> u64 {
+        self.disk.load(Relaxed)
     }
 }
 

@@ -139,8 +139,10 @@ pub(crate) enum Event {
     Challenged,
     /// It is there.
     Answered,
-    /// As this office's mailbox, it has no mail for it.
-    HoldsNothing,
+    /// As this office's mailbox, it has passed on all its tombstones and receipts.
+    HoldsNoNotes {
+        holds_mail: bool,
+    },
     /// The peer has had mail from an incarnation that this store does not know.
     StoreIsBehind(Latest),
     /// A share has taken so much more memory.

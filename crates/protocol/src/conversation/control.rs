@@ -108,8 +108,8 @@ impl Conversation {
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
             self.sender.set_their_budget_spent(frame.is_budget_spent == Some(true));
-            if frame.holds_nothing.is_some() {
-                cx.emit(Event::HoldsNothing);
+            if let Some(holds_mail) = frame.holds_mail {
+                cx.emit(Event::HoldsNoNotes { holds_mail });
             }
             if frame.owes_nothing.is_some() {
                 self.receiver.drop_logged();
@@ -300,7 +300,7 @@ impl Conversation {
                 command = self.sender.last_command();
             }
             frame.owes_nothing = (owed.is_some() && self.sender.has_left_transfers_behind()).then_some(true);
-            frame.holds_nothing = (owed.is_some() && self.sender.is_an_empty_mailbox(cx)).then_some(true);
+            frame.holds_mail = owed.and_then(|_| self.sender.holds_mail(cx));
             let is_answer = owed.is_some() || asks && self.receiver.ask_at.is_some();
             if self.withheld.is_some() {
                 frame.ack = Some(self.receiver.refusal(now, &mut self.rng));

@@ -62,7 +62,7 @@ impl Conversation {
                 if Some(header.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
             Some((Opened::Mail(header, content), their_key)) => {
                 let (incarnation, sender_key) = (header.incarnation, short_hash(&their_key.0));
-                let may_wait = parcel.stream == Stream::of_parcels_from(cx.peer, header.stream.priority());
+                let own_line = Stream::of_parcels_from(cx.peer, header.stream.priority());
                 let mailbox = parcel.id.from;
                 header.reply_key.into_iter().for_each(|key| self.note_reply_key(cx, GivenKey::Secret(key)));
                 self.note_sign_of_peer();
@@ -72,7 +72,7 @@ impl Conversation {
                     mailbox,
                     sender_key,
                     in_doubt: parcel.in_doubt,
-                    may_wait,
+                    line: Some(parcel.stream).filter(|line| line.main_line() == own_line),
                     disowned: self.sender.losses().theirs,
                 };
                 let is_released = match self.receiver.on_sealed(cx, mail) {
@@ -98,6 +98,15 @@ impl Conversation {
 
     pub(super) fn on_collected(&mut self, cx: &Context, message: &Incoming) {
         self.receiver.on_collected(cx, message);
+        self.tell_by_mailbox(cx, message);
+    }
+
+    pub(super) fn on_damaged(&mut self, cx: &Context, message: &Incoming) {
+        self.receiver.on_damaged(cx, message);
+        self.tell_by_mailbox(cx, message);
+    }
+
+    fn tell_by_mailbox(&mut self, cx: &Context, message: &Incoming) {
         let is_away = self.may_be_away(cx);
         let mailbox = cx.links.roster().mailbox(cx.lineage.office).map(|named| named.office());
         if let Some(mailbox) = mailbox.filter(|id| is_away && *id != cx.peer && !message.stream.is_of_parcels()) {

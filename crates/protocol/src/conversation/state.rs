@@ -285,9 +285,13 @@ impl Conversation {
                 self.receiver.take_over_receipt(cx, owed.clone());
             }
             Change::Rejected(row, words) => self.on_rejected(row, words),
-            Change::Damaged(row) => self.receiver.on_damaged(cx, row),
+            Change::Damaged(row) => self.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
-            Change::Deadlines(_) | Change::Stamped(..) | Change::Fetching | Change::SealingKeys(_) => {}
+            Change::Deadlines(_)
+            | Change::Stamped(..)
+            | Change::Fetching
+            | Change::SealingKeys(_)
+            | Change::FileLacks(..) => {}
             Change::Leased(..)
             | Change::ForCarrier { .. }
             | Change::Received(..)

@@ -10,6 +10,11 @@ pub(super) const BLOCK_LEN: usize = 2 * splitmesh_sharing::STRIPE_LEN;
 /// Where an office keeps what does not fit in memory. Only jobs call it, and nothing in it outlives the process.
 pub trait Scratch: Send + Sync {
     fn write(&self, blocks: &[Vec<u8>]) -> io::Result<Box<dyn Spilled>>;
+
+    /// What it now takes of the office's disk.
+    fn disk(&self) -> u64 {
+        0
+    }
 }
 
 /// Blocks on the scratch disk. Dropping it frees their space.

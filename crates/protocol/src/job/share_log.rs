@@ -23,6 +23,11 @@ pub trait ShareLog: Send + Sync {
     /// The frame at `cursor`, which is zero for the first, and the next cursor. `None` if no more can be read.
     fn read(&self, name: LogName, cursor: u64) -> Option<(Vec<u8>, u64)>;
     fn erase(&self, name: LogName) -> io::Result<()>;
+
+    /// What it now takes of the office's disk.
+    fn disk(&self) -> u64 {
+        0
+    }
 }
 
 pub(crate) enum LogEdit {

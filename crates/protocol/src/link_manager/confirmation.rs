@@ -77,6 +77,11 @@ impl LinkManager {
         is_confirmed
     }
 
+    /// The same, if it is enough that the relay knew of no later revocation.
+    pub fn confirm_rules_since(&mut self, since: Time) -> bool {
+        self.links.witnesses().vouching_since(self.roster(), since) > self.jammers() || self.confirm_lists_since(since)
+    }
+
     fn has_shown_own_roster(&self, slot: Slot) -> bool {
         self.links.witnesses().digest_of(slot) == Some(self.roster().digest())
     }

@@ -304,6 +304,12 @@ impl Witnesses {
         self.showing_lists(roster).map(|(slot, _)| slot).filter(is_fresh).collect()
     }
 
+    /// How many knew no newer rules when asked at `since` or later.
+    pub fn vouching_since(&self, roster: &Roster, since: Time) -> usize {
+        let testimonies = self.by_slot.values().filter_map(|witness| witness.testimony);
+        testimonies.filter(|(said, asked_at)| *asked_at >= since && roster.covers(said.edition)).count()
+    }
+
     pub fn digest_of(&self, slot: Slot) -> Option<u64> {
         Some(self.by_slot.get(&slot)?.shown.digest)
     }

@@ -69,8 +69,12 @@ pub(crate) struct Depositor {
     /// The round in which the batch under way was begun.
     begun_in: Option<u32>,
     paces: [Pace; 3],
+    /// For those that have been refused.
     tombstones: Backoff,
+    /// After a failure at this office.
     paused_until: Time,
+    /// It holds up no new cancel.
+    round_paused_until: Time,
     /// How far mail was stamped when the last load began, unless all that it brought was.
     lacks_stamp_after: Option<u64>,
     /// Rounds that the recipient has caused since its last news.
@@ -125,7 +129,8 @@ impl Depositor {
     pub fn on_new_round(&mut self, cx: &Context) {
         let [first, longest] = cx.tuning.round_pauses;
         let pause = self.fruitless_rounds.checked_sub(2).map(|rounds| backoff(first, rounds, longest));
-        (self.paused_until, self.fruitless_rounds) = (cx.now + pause.unwrap_or_default(), self.fruitless_rounds + 1);
+        (self.round_paused_until, self.fruitless_rounds) =
+            (cx.now + pause.unwrap_or_default(), self.fruitless_rounds + 1);
     }
 
     /// A receipt has told something new.
@@ -135,7 +140,8 @@ impl Depositor {
 
     /// Seals only tombstones.
     fn bury(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys, mailbox: OfficeId) -> (Time, SealingTurn) {
-        let due = self.paused_until.max(self.tombstones.paused_until);
+        let is_new = outbox.queues().iter().any(Queue::has_copies_to_erase);
+        let due = self.paused_until.max(if is_new { Time::ZERO } else { self.tombstones.paused_until });
         if cx.now < due {
             return (due, SealingTurn::Unwanted);
         }
@@ -156,16 +162,22 @@ impl Depositor {
 
     /// Those that are due for the queue at `at`.
     fn tombstones(&self, cx: &Context, outbox: &Outbox, at: usize) -> Vec<SealedHeader> {
-        let (runs, most) = (outbox.queues()[at].to_bury(), SealedHeader::MOST_ERASED);
-        let runs = runs.iter().filter(|_| cx.now >= self.tombstones.paused_until);
-        let graves =
-            runs.flat_map(|run| run.clone().step_by(most as usize).map(move |from| from..run.end.min(from + most)));
+        let (queue, most) = (&outbox.queues()[at], SealedHeader::MOST_ERASED);
+        let runs = if cx.now < self.tombstones.paused_until { queue.to_bury_at_once() } else { queue.to_bury() };
+        let graves = runs
+            .iter()
+            .flat_map(|run| run.clone().step_by(most as usize).map(move |from| from..run.end.min(from + most)));
         graves.take(cx.tuning.tombstones).filter_map(|grave| outbox.tombstone(cx, at, grave)).collect()
     }
 
     fn begin_batch(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys) -> (Time, SealingTurn) {
         if cx.now < self.paused_until {
             return (self.paused_until, SealingTurn::Unwanted);
+        }
+        if cx.now < self.round_paused_until {
+            let mailbox = self.mailbox.filter(|_| outbox.queues().iter().any(Queue::has_copies_to_erase));
+            return mailbox
+                .map_or((self.round_paused_until, SealingTurn::Unwanted), |it| self.bury(cx, outbox, keys, it));
         }
         // Receipts that wait at a mailbox may answer all that it would ask, so they get a moment to come.
         if self.inquire_at == Time::ZERO || cx.now >= self.inquire_at && cx.room.is_fetching {
@@ -192,7 +204,9 @@ impl Depositor {
             }
             _ if !cx.room.may_seal => return (Time::MAX, SealingTurn::Wanted),
             Some(queue) if notes.is_empty() => {
-                let (ticket, (positions, _)) = (cx.ticket(), queue.to_deposit().excerpt(0, &mut { LOAD_RANGES }));
+                let due =
+                    Some(queue.to_heal_urgently()).filter(|it| !it.is_empty()).unwrap_or_else(|| queue.to_deposit());
+                let (ticket, (positions, _)) = (cx.ticket(), due.excerpt(0, &mut { LOAD_RANGES }));
                 let bytes = self.paces[queue.id.stream.priority() as usize].batch_bytes(cx, queue.id.stream);
                 cx.emit(Event::Task(Task::Load(Load { ticket, queue: queue.id, positions, bytes })));
                 (self.stage, self.lacks_stamp_after) = (Stage::Loading(ticket), Some(cx.room.stamped_up_to));
@@ -233,7 +247,9 @@ impl Depositor {
             let due = || {
                 let mut last = None;
                 let oldest = own().filter(is_due).filter(move |it| last.replace(it.id.stream) != Some(it.id.stream));
-                oldest.filter(|queue| pace.allows(cx.now, queue, on_their_way))
+                oldest.filter(|queue| {
+                    pace.allows(cx.now, queue, if queue.to_heal_urgently().is_empty() { on_their_way } else { 0 })
+                })
             };
             due().find(|queue| Some(queue.id.stream) > pace.stream).or_else(|| due().next())
         })
@@ -264,6 +280,12 @@ impl Depositor {
                 }
                 for position in loaded.released {
                     outbox.withdraw(cx, id, (position..position + 1).into(), Reason::Corrupt);
+                }
+                outbox.choose_line(cx, id.stream, loaded.messages.iter().any(|it| it.content.envelope.piece.is_some()));
+                for message in &loaded.messages {
+                    if let Deadline::Network(deadline) = message.deadline {
+                        outbox.queues_mut()[at].note_sealed_deadline(message.position, deadline);
+                    }
                 }
                 let queue = &outbox.queues()[at];
                 let owed = loaded.messages.into_iter().filter(|message| queue.is_offered(message.position));
@@ -308,6 +330,10 @@ impl Depositor {
                 (stream, original) = (Stream::of_notes(), Some((id, end - 1)));
             } else {
                 outbox.note_asked(&header);
+            }
+            // Its recipient's reader may be stuck at the damage, so no budget or backlog may hold it up.
+            if original.is_some_and(|(id, at)| outbox.get(id).is_some_and(|it| it.to_heal_urgently().contains(at))) {
+                stream = Stream::of_parcels(Priority::Urgent);
             }
             parcels.push((stream, original));
             items.push((header, content));
@@ -359,6 +385,7 @@ impl Depositor {
 
     pub fn on_buried(&mut self, cx: &mut Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
         if is_held {
+            self.paces.iter_mut().for_each(|pace| pace.on_new_room(cx.now));
             self.tombstones.on_held();
         } else {
             self.tombstones.on_refused(cx, Time::ZERO);

@@ -3,7 +3,7 @@
 use super::{Address, Addressee, Keyring, SealingTurn};
 use crate::link_manager::LinkManager;
 use crate::store::{Labels, SealingKeys};
-use crate::{MailboxStatus, MessageId, OfficeConfig, OfficeName, OfficeTuning, Time};
+use crate::{MailboxStatus, OfficeConfig, OfficeName, OfficeTuning, Time};
 use splitmesh_roster::{Identity, NamedMailbox, OfficeId, Roster, Update};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,8 +35,10 @@ pub(crate) struct Mailroom {
     /// The conversation whose turn it is to seal, and those that wait.
     sealing: Option<OfficeId>,
     line: VecDeque<OfficeId>,
-    /// Each mailbox's last parcel from an unknown office, and when it was first seen.
-    strangers: BTreeMap<OfficeId, (MessageId, Time)>,
+    /// When its mailbox last said that it has no notes, and the former ones whose mail waits for that, with since when.
+    notes_passed_at: Time,
+    held_back: BTreeMap<OfficeId, Time>,
+    ask_for_notes_at: Time,
 }
 
 impl Mailroom {
@@ -53,7 +55,9 @@ impl Mailroom {
             news_at,
             sealing,
             line,
-            strangers: BTreeMap::new(),
+            notes_passed_at: Time::ZERO,
+            held_back: BTreeMap::new(),
+            ask_for_notes_at: Time::ZERO,
         }
     }
 
@@ -141,13 +145,30 @@ impl Mailroom {
         }
     }
 
-    /// Returns when that parcel was first seen.
-    pub fn note_stranger(&mut self, parcel: MessageId, now: Time) -> Time {
-        let last = self.strangers.entry(parcel.from).or_insert((parcel, now));
-        if last.0 != parcel {
-            *last = (parcel, now);
+    /// For mail that another than the office's mailbox has brought at `came_at`. A cancel of it goes only to that mailbox.
+    pub fn has_had_notes_since(&mut self, came_at: Time, carrier: OfficeId) -> bool {
+        let has_had = self.notes_passed_at >= came_at;
+        if !has_had {
+            self.held_back.entry(carrier).or_insert(came_at);
         }
-        last.1
+        has_had
+    }
+
+    /// Whether to ask the mailbox for its notes, which it does ever more rarely.
+    pub fn take_turn_to_ask(&mut self, now: Time, tuning: &OfficeTuning) -> bool {
+        let since = self.held_back.values().max().filter(|_| now >= self.ask_for_notes_at);
+        since
+            .map(|since| {
+                self.ask_for_notes_at =
+                    now + (now.saturating_sub(*since) / 4).max(tuning.retry_pause).min(tuning.longest_quiet)
+            })
+            .is_some()
+    }
+
+    /// Returns the carriers whose mail has waited for that.
+    pub fn on_notes_passed(&mut self, now: Time) -> Vec<OfficeId> {
+        (self.notes_passed_at, self.ask_for_notes_at) = (now, now);
+        std::mem::take(&mut self.held_back).into_keys().collect()
     }
 
     pub fn note_fetching(&mut self, until: Time) {

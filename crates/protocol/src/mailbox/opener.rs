@@ -8,7 +8,6 @@ use crate::wire::{Control, QueueAck};
 use crate::{Incarnation, MessageId, Stream, Time, Warning};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Priority;
 use std::collections::BTreeMap;
 
 /// A parcel that has been opened.
@@ -20,8 +19,8 @@ pub(crate) struct SealedMail {
     pub sender_key: u64,
     /// The mailbox may have handed it to a run that this store has lost.
     pub in_doubt: bool,
-    /// It can stay at the mailbox, and hold up no other sender's mail.
-    pub may_wait: bool,
+    /// Its stream at the mailbox, if it can stay there and hold up no other sender's mail.
+    pub line: Option<Stream>,
     /// The last of its sender's incarnations that that one's store did not know.
     pub disowned: Option<Incarnation>,
 }
@@ -37,8 +36,8 @@ pub(crate) struct Opener {
     pub last_command: u64,
     /// What that told of, until the command is durable. It takes no effect if the conversation has moved.
     last: Option<OwedReceipt>,
-    /// What mail waits for at a mailbox, by mailbox and priority. `None` if it may need no room after all.
-    pub held_up: BTreeMap<(OfficeId, Priority), Option<Waiting>>,
+    /// What mail waits for at a mailbox, by mailbox and line. `None` if it may need no room after all.
+    pub held_up: BTreeMap<(OfficeId, Stream), Option<Waiting>>,
 }
 
 /// A message that has no room.
@@ -52,12 +51,11 @@ pub(crate) struct Waiting {
 
 impl Waiting {
     /// Its parcel would no longer have to wait.
-    pub fn is_over(&self, cx: &Context, cursors: &Cursors) -> bool {
+    fn is_over(&self, cx: &Context, cursors: &Cursors) -> bool {
         let (stream, incarnation, position) = self.place;
         cx.now >= self.late_at
             || cursors.next((stream, incarnation)) > position
             || cursors.has_room_again(cx, stream.priority(), self.need)
-            || cursors.may_block_a_file(cx, stream.priority(), self.need)
     }
 }
 
@@ -101,7 +99,26 @@ impl Opener {
         *self = Self { held_up: self.held_up.keys().map(|way| (*way, None)).collect(), ..Self::default() };
     }
 
-    pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Outcome {
+    /// A mailbox at which something need wait no longer, or must not.
+    pub fn mailbox_to_resume(&self, cx: &Context, cursors: &Cursors) -> Option<OfficeId> {
+        let goes_on = |line, it: &Waiting| !it.is_over(cx, cursors) && Self::may_wait(cx, cursors, line, it.need);
+        let mut ended = self.held_up.iter().filter(|((_, line), it)| !it.is_some_and(|it| goes_on(*line, &it)));
+        ended.next().map(|((mailbox, _), _)| *mailbox)
+    }
+
+    /// Not if the copy that heals a damaged message may lie behind it, or the rest of a file that would make room.
+    /// A side line has only one channel.
+    fn may_wait(cx: &Context, cursors: &Cursors, line: Stream, need: Need) -> bool {
+        !cursors.has_damage() && (line.is_side_line() || !cursors.may_block_a_file(cx, line.priority(), need))
+    }
+
+    pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mut mail: SealedMail) -> Outcome {
+        if let Some(outlasts) = mail.header.outlasts
+            && cx.links.network_time(cx.now)
+                > Some(Time::from_secs(outlasts.others_at_s).saturating_add(cx.tuning.deadline_grace))
+        {
+            mail.header.predecessor = outlasts.last_delivered;
+        }
         let header = &mail.header;
         cursors.note_oldest_owed(cx, header.oldest_owed, None);
         let can_reopen = |(incarnation, position)| cursors.can_reopen((header.stream, incarnation), position);
@@ -130,13 +147,10 @@ impl Opener {
             }
         };
         let outcome = match outcome {
-            // The copy that heals a damaged message would lie behind it, and the reader may be waiting for that.
             Outcome::Waits(waiting)
-                if mail.may_wait
-                    && !cursors.has_damage()
-                    && !cursors.may_block_a_file(cx, header.stream.priority(), waiting.need) =>
+                if let Some(line) = mail.line.filter(|it| Self::may_wait(cx, cursors, *it, waiting.need)) =>
             {
-                self.held_up.insert((mail.mailbox, header.stream.priority()), Some(waiting));
+                self.held_up.insert((mail.mailbox, line), Some(waiting));
                 return outcome;
             }
             Outcome::Waits(..) => Outcome::Refused,
@@ -322,6 +336,9 @@ fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64,
     );
     if need.is_none() {
         return Outcome::Noted;
+    }
+    if header.reopens.is_none() {
+        cursors.skip_written_off(cx, header);
     }
     cursors.on_released(cx, header, *sender_key, mail.disowned);
     Outcome::Delivered(place, seq)

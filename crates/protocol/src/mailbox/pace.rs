@@ -86,9 +86,13 @@ impl Pace {
     pub fn on_held(&mut self, now: Time, place: (QueueId, u64)) {
         self.has_no_room = false;
         if self.refused.get(&place.0.stream).is_some_and(|refused| refused.place == place) {
-            let paused = self.refused.values_mut().filter(|refused| now < refused.backoff.paused_until);
-            paused.min_by_key(|refused| refused.bytes).into_iter().for_each(|next| next.backoff.paused_until = now);
+            self.on_new_room(now);
         }
+    }
+
+    pub fn on_new_room(&mut self, now: Time) {
+        let paused = self.refused.values_mut().filter(|refused| now < refused.backoff.paused_until);
+        paused.min_by_key(|refused| refused.bytes).into_iter().for_each(|next| next.backoff.paused_until = now);
     }
 
     /// Not while other mail is on its way there.

@@ -1,7 +1,7 @@
 //! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
 //!
 //! ```text
-//! address | kind | hash of the addressee's key: u64 LE | labels? | (hash of the sealing key | capsule)? | encrypted(content | zeros | their count: u16 LE | signature) | tag
+//! address | kind | hash of the addressee's key: u64 LE | (keeping | labels)? | (hash of the sealing key | capsule)? | encrypted(content | zeros | their count: u16 LE | signature) | tag
 //! address | 3 | encrypted(receipt | signature) | tag
 //! ```
 
@@ -35,6 +35,8 @@ const NOTE_PADDING: usize = 2048;
 const KEY_HASH_LEN: usize = size_of::<u64>();
 const LABEL_LEN: usize = size_of::<u64>();
 const ADDRESS_LEN: usize = 2 * size_of::<u32>();
+const KEEPING_AT: usize = ADDRESS_LEN + 1 + KEY_HASH_LEN;
+const LABELS_AT: usize = KEEPING_AT + size_of::<u8>() + size_of::<u16>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -116,6 +118,46 @@ pub struct SealedHeader {
     /// It is to keep those that the tombstone will precede.
     #[n(24)]
     pub keeps_unsent: Option<bool>,
+    #[n(30)]
+    pub keeping: Option<Keeping>,
+    /// For one that is kept longer than those before it may be.
+    #[n(31)]
+    pub outlasts: Option<Outlasts>,
+}
+
+/// What a parcel of mail asks of its mailbox.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Keeping {
+    /// See [`Stream::on_side_line`].
+    #[n(0)]
+    pub side_line: u8,
+    /// Zero unless it needs more than the usual.
+    #[n(1)]
+    pub days: u16,
+}
+
+impl Keeping {
+    pub(crate) const USUAL_DAYS: u16 = 30;
+    pub(crate) const MOST_DAYS: u16 = 366;
+
+    pub(crate) fn of(parcel: &[u8]) -> Self {
+        match (parcel.get(ADDRESS_LEN), parcel.get(KEEPING_AT..LABELS_AT)) {
+            (Some(&(MAIL | TOMBSTONE)), Some(&[side_line, low, high])) => {
+                Self { side_line, days: u16::from_le_bytes([low, high]).min(Self::MOST_DAYS) }
+            }
+            _ => Self::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Outlasts {
+    /// By then, in network time, all the undelivered mail before it in its stream has expired.
+    #[n(0)]
+    pub others_at_s: u64,
+    /// Its predecessor from then on.
+    #[n(1)]
+    pub last_delivered: Option<(Incarnation, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -228,12 +270,11 @@ impl Keyring {
 
 /// Mail has one label, and a tombstone a flag, a count and so many. Returns them, and where they end.
 fn labels_in(parcel: &[u8]) -> Option<(&[u8], usize)> {
-    let start = ADDRESS_LEN + 1 + KEY_HASH_LEN;
     let (start, count) = match *parcel.get(ADDRESS_LEN)? {
         ..MAIL => (ADDRESS_LEN + 1, 0),
-        MAIL => (start, 1),
-        TOMBSTONE => (start + 2, usize::from(*parcel.get(start + 1)?)),
-        _ => (start, 0),
+        MAIL => (LABELS_AT, 1),
+        TOMBSTONE => (LABELS_AT + 2, usize::from(*parcel.get(LABELS_AT + 1)?)),
+        _ => (KEEPING_AT, 0),
     };
     let end = start + count * LABEL_LEN;
     Some((parcel.get(start..end)?, end))
@@ -246,7 +287,7 @@ impl Labels {
         let mut labels = labels.chunks(LABEL_LEN).map(|label| short_hash(&[&parcel[..ADDRESS_LEN], label].concat()));
         match parcel[ADDRESS_LEN] {
             TOMBSTONE => {
-                let keeps_unsent = parcel[ADDRESS_LEN + 1 + KEY_HASH_LEN] != 0;
+                let keeps_unsent = parcel[LABELS_AT] != 0;
                 Self::Tombstone { erases: labels.collect(), keeps_unsent, serves_addressee }
             }
             _ => labels.next().map_or(Self::None, Self::Mail),
@@ -371,7 +412,8 @@ impl PairSecret {
         let purpose = Purpose::default().and(public).and(&described).and(&content.body);
         let (capsule, encapsulated) = encapsulate_to(public, &mut purpose.hedge(entropy))?;
         let (kind, labels) = self.labels(header, &content.envelope);
-        let mut parcel = self.head(author, kind, &[&labels[..], &capsule[..]].concat());
+        let Keeping { side_line, days } = header.keeping.unwrap_or_default();
+        let mut parcel = self.head(author, kind, &[&[side_line][..], &days.to_le_bytes(), &labels, &capsule].concat());
         let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
         parcel.extend(described);
         let mut framed_envelope = Vec::new();

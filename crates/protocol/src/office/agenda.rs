@@ -18,6 +18,9 @@ pub(super) struct Agenda {
     /// The disk that each sender's idle files take, and the least that one of its files lacks.
     idle_files: BTreeMap<OfficeId, u64>,
     waiting_files: BTreeMap<OfficeId, u64>,
+    /// The same at other members. It counts only for the steps that it causes.
+    lack_elsewhere: Option<u64>,
+    tell_of_lack_at: Time,
     /// Before this, a full outbox does not have all conversations ask again.
     pub may_ask_all_at: Time,
     pub may_erase_keys_at: Time,
@@ -49,6 +52,7 @@ impl Agenda {
     }
 
     pub fn take_woken(&mut self) -> Option<OfficeId> {
+        self.lack_elsewhere.take_if(|_| self.woken.is_empty());
         self.woken.pop_first()
     }
 
@@ -81,6 +85,20 @@ impl Agenda {
         let idle: u64 = self.idle_files.values().sum();
         let of_others = |waiting| idle - self.idle_files.get(waiting).unwrap_or(&0);
         self.waiting_files.iter().any(|(waiting, lacking)| *waiting != peer && *lacking <= of_others(waiting))
+            || self.lack_elsewhere.is_some_and(|lacking| lacking <= idle)
+    }
+
+    pub fn on_lack_elsewhere(&mut self, bytes: u64) {
+        self.lack_elsewhere = Some(self.lack_elsewhere.map_or(bytes, |other| other.min(bytes)));
+        self.woken.extend(self.idle_files.keys());
+    }
+
+    /// The sender whose file lacks least, if the other members are due to hear of it.
+    pub fn take_lack_to_tell(&mut self, now: Time, pause: Time) -> Option<(OfficeId, u64)> {
+        let waiting = self.waiting_files.iter().filter(|_| now >= self.tell_of_lack_at);
+        let (&sender, &bytes) = waiting.min_by_key(|(_, bytes)| **bytes)?;
+        self.tell_of_lack_at = now + pause;
+        Some((sender, bytes))
     }
 
     pub fn next_with_stock(&self) -> Option<OfficeId> {
@@ -109,6 +127,8 @@ impl Agenda {
             may_erase_keys_at: _,
             idle_files: _,
             waiting_files: _,
+            lack_elsewhere: _,
+            tell_of_lack_at: _,
         } = self;
         timers.set(peer, None);
         for set in [woken, for_disk, for_inbox_room, for_links, for_idle_uplink] {

@@ -78,8 +78,9 @@ impl Inbound {
         self.inbox_room.bytes()
     }
 
-    pub fn on_inbox_measured(&mut self, bytes: u64) {
-        self.inbox_room.on_measured(bytes, self.disk_for_shares.used() as u64);
+    pub fn on_inbox_measured(&mut self, bytes: u64, in_share_log: u64) {
+        let taken = in_share_log.saturating_add(self.scratch.as_ref().map_or(0, |scratch| scratch.disk()));
+        self.inbox_room.on_measured(bytes, taken, self.disk_for_shares.used() as u64);
         self.was_measured_short |= is_disk_short(bytes);
     }
 

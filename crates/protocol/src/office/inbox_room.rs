@@ -12,11 +12,12 @@ pub(super) struct InboxRoom {
     unwritten_bytes: u64,
     /// The room without the shares that are arriving: the most that has been seen, less all that has been delivered since.
     at_rest: u64,
+    last_taken: u64,
 }
 
 impl InboxRoom {
     pub fn unmeasured() -> Self {
-        Self { measured: u64::MAX, unwritten: VecDeque::new(), unwritten_bytes: 0, at_rest: 0 }
+        Self { measured: u64::MAX, unwritten: VecDeque::new(), unwritten_bytes: 0, at_rest: 0, last_taken: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -28,8 +29,11 @@ impl InboxRoom {
         self.at_rest.saturating_sub(self.bytes())
     }
 
-    /// Any loss beyond `most_lent` has another cause.
-    pub fn on_measured(&mut self, bytes: u64, most_lent: u64) {
+    /// Shares have `taken` so much of the disk, and those that are arriving can need `most_needed`. Any further loss has
+    /// another cause.
+    pub fn on_measured(&mut self, bytes: u64, taken: u64, most_needed: u64) {
+        // They may have given it back since the store measured.
+        let most_lent = std::mem::replace(&mut self.last_taken, taken).max(taken).min(most_needed);
         self.measured = bytes;
         self.at_rest = self.at_rest.clamp(self.bytes(), self.bytes().saturating_add(most_lent));
     }

@@ -55,6 +55,8 @@ impl Office {
             }
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::Leased(..) => return,
+            Change::FileLacks(sender, _) if self.owned.holds(sender) => return,
+            Change::FileLacks(_, bytes) => return self.agenda.on_lack_elsewhere(bytes),
             Change::SealingKeys(keys) => return self.mailroom.adopt_keys(&self.identity, keys),
             Change::Fetching => return self.mailroom.note_fetching(now + self.tuning.office.fetching()),
             Change::Parcel { from, parcel, content } => return self.open_parcel(from, parcel, &content.body),
@@ -121,7 +123,7 @@ impl Office {
     /// The free disk that the inbox may still take, after what is kept for the office's own mail.
     pub fn set_inbox_room(&mut self, now: Time, bytes: u64) {
         self.now = now;
-        self.inbound.on_inbox_measured(bytes);
+        self.inbound.on_inbox_measured(bytes, self.resuming.disk());
         self.agenda.on_inbox_room();
     }
 

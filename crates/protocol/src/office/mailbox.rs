@@ -1,8 +1,8 @@
 //! Connects an office to its [`Mailroom`](crate::mailbox::Mailroom). Only here does one conversation hand something to another.
 
 use super::Office;
-use crate::mailbox::{Disposal, parcel_for};
-use crate::store::{Command, Handling, Incoming, ParcelWord};
+use crate::mailbox::{Address, Disposal, Keeping, parcel_for};
+use crate::store::{Command, DAY, Handling, Incoming, ParcelWord};
 use crate::{MAX_FRAME, Stream};
 use splitmesh_roster::{OfficeId, Update};
 
@@ -46,6 +46,23 @@ impl Office {
         }
     }
 
+    pub(super) fn ask_for_notes(&mut self) {
+        if let Some(mailbox) = self.own_mailbox().filter(|mailbox| self.owned.holds(*mailbox))
+            && self.mailroom.take_turn_to_ask(self.now, &self.tuning.office)
+        {
+            self.wake(mailbox, |it, _| it.greet());
+        }
+    }
+
+    pub(super) fn on_no_notes(&mut self, peer: OfficeId, holds_mail: bool) {
+        if self.own_mailbox() == Some(peer) {
+            self.agenda.wake_all(self.mailroom.on_notes_passed(self.now));
+            if !holds_mail {
+                self.on_mailbox_drained();
+            }
+        }
+    }
+
     pub(super) fn note_share_from(&mut self, peer: OfficeId) {
         if self.own_mailbox() == Some(peer) {
             self.mailroom.note_fetching(self.now + self.tuning.office.fetching());
@@ -83,21 +100,42 @@ impl Office {
             && let Some(arrival) = self.call(carrier, |it, cx| it.next_parcel(cx))
         {
             let (parcel, body) = (arrival.parcel, arrival.content.body.clone());
-            match self.mailroom.dispose(self.id(), self.roster(), carrier, &body, &self.tuning.office) {
+            let (came_at, is_mail) = (arrival.came_at, Address::is_of_mail(&body));
+            let is_by_former_mailbox =
+                |it: &Self, from| is_mail && from != carrier && it.own_mailbox() != Some(carrier);
+            let disposal = match self.mailroom.dispose(self.id(), self.roster(), carrier, &body, &self.tuning.office) {
+                // Its key may have been revoked in an absence too short to notice.
+                Disposal::Open { from } if is_mail && from != carrier && !self.links.confirm_rules_since(came_at) => {
+                    return;
+                }
+                Disposal::Open { from } if is_by_former_mailbox(self, from) => match self.own_mailbox() {
+                    Some(mailbox) if self.owned.holds(mailbox) && self.roster().may_serve(mailbox, self.id()) => {
+                        if !self.mailroom.has_had_notes_since(came_at, carrier) {
+                            return self.ask_for_notes();
+                        }
+                        Disposal::Open { from }
+                    }
+                    // Nobody here can say whether it has been cancelled. Its sender sends it again.
+                    _ => Disposal::Refuse,
+                },
+                disposal => disposal,
+            };
+            match disposal {
                 Disposal::Open { from } if self.member.is_none() => self.open_parcel(from, parcel, &body),
                 Disposal::Open { from } => self.wake(carrier, |it, cx| it.pass_parcel(cx, from, arrival)),
                 Disposal::Hold { to, quota_bytes, labels } => self.wake(carrier, |it, cx| {
                     let is_note = parcel.stream == Stream::of_notes() && body.len() <= LONGEST_NOTE;
+                    let keeping = Keeping::of(&body);
                     let onward = if is_note {
                         parcel.stream
                     } else {
-                        Stream::of_parcels_from(carrier, parcel.stream.priority())
+                        Stream::of_parcels_from(carrier, parcel.stream.priority()).on_side_line(keeping.side_line)
                     };
-                    let draft = Box::new(parcel_for(cx, to, onward, body));
+                    let mut draft = Box::new(parcel_for(cx, to, onward, body));
+                    draft.deadline = draft.deadline.max(DAY * keeping.days.into());
                     it.take_parcel(cx, parcel, Handling::Forward(draft, quota_bytes, labels));
                 }),
                 Disposal::FromStranger => {
-                    let came_at = self.mailroom.note_stranger(parcel.id, self.now);
                     if !self.links.confirm_lists_since(came_at) {
                         return;
                     }

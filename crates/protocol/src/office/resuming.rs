@@ -35,6 +35,10 @@ impl Resuming {
         self.unread.iter().any(|name| name.from == peer)
     }
 
+    pub fn disk(&self) -> u64 {
+        self.log.as_ref().map_or(0, |log| log.disk())
+    }
+
     pub fn memory(&self) -> usize {
         self.unwritten
     }

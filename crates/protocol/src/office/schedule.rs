@@ -36,12 +36,19 @@ impl Office {
         }
         self.tend_sealing_keys();
         self.keep_profile_true();
+        self.ask_for_notes();
         self.deadlines.leave_out_sleep(self.links.time_slept(), !is_plain, &mut self.events);
         let deadline = if self.owned.is_empty() {
             Time::MAX
         } else {
             self.claims.store_if_unwitnessed(&self.lineage, &mut self.events);
             self.store_if_quiet();
+            if !is_plain
+                && let Some((sender, bytes)) =
+                    self.agenda.take_lack_to_tell(now, self.tuning.office.idle_file_patience / 60)
+            {
+                self.events.apply(Command::TellOfLack(sender, bytes));
+            }
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));
             }

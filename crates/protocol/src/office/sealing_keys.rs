@@ -27,7 +27,7 @@ impl Office {
             published,
             wants_mailbox: self.mailroom.wants_mailbox(),
             network_time,
-            drained_at: self.key_upkeep.drained_at,
+            drained_at: if published.is_some() { self.key_upkeep.drained_at } else { network_time },
             tuning: &self.tuning.office,
         })
     }
@@ -68,10 +68,8 @@ impl Office {
         }
     }
 
-    pub(super) fn on_holds_nothing(&mut self, peer: splitmesh_roster::OfficeId) {
-        if self.own_mailbox() == Some(peer) {
-            self.key_upkeep.drained_at = self.links.network_time(self.now).unwrap_or_default();
-            self.key_upkeep.ask_mailbox_at = Time::ZERO;
-        }
+    pub(super) fn on_mailbox_drained(&mut self) {
+        self.key_upkeep.drained_at = self.links.network_time(self.now).unwrap_or_default();
+        self.key_upkeep.ask_mailbox_at = Time::ZERO;
     }
 }

@@ -272,7 +272,7 @@ impl Office {
                 self.outbound.on_probed(now, peer, Debt { asks: 0, shares }, self.probe_allowance())
             }
             Event::Challenged => self.inbound.on_challenge(now, &self.tuning.office),
-            Event::HoldsNothing => self.on_holds_nothing(peer),
+            Event::HoldsNoNotes { holds_mail } => self.on_no_notes(peer, holds_mail),
             Event::Answered => self.outbound.on_answered(peer),
             Event::StoreIsBehind(latest) => {
                 let last = MessageId { from: self.id(), to: peer, incarnation: latest.incarnation, seq: latest.seq };

@@ -68,6 +68,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         &Command::TellCarrier { from, carrier, word } => return Ok(vec![Change::ForCarrier { from, carrier, word }]),
         Command::HandOnReceipt(peer, owed) => return Ok(vec![Change::ReceiptOwed(*peer, owed.clone())]),
         Command::SetSealingKeys(keys) => return super::sealing_keys::set(tables, keys),
+        &Command::TellOfLack(sender, bytes) => return Ok(vec![Change::FileLacks(sender, bytes)]),
         Command::TellOfFetching => return Ok(vec![Change::Fetching]),
         Command::Collect(ids) => return inbox::collect(tables, ids, None),
         Command::Reject(ids, words) => {

@@ -224,6 +224,8 @@ pub enum Command {
     TellOfFetching,
     MakeWayForUpload(Vec<UploadId>, super::Successor),
     SetSealingKeys(super::SealingKeys),
+    /// From a member at which this sender's file lacks so much disk, to those that may have idle files.
+    TellOfLack(OfficeId, u64),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -312,7 +314,7 @@ impl Command {
             | Self::ErasePieces(_)
             | Self::EraseKeys(..)
             | Self::MarkQuiet { .. } => {}
-            Self::ForgetWords(..) | Self::SetReplyKey(..) | Self::SetSealingKeys(_) => {}
+            Self::ForgetWords(..) | Self::SetReplyKey(..) | Self::SetSealingKeys(_) | Self::TellOfLack(..) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -385,7 +387,7 @@ impl Command {
             Self::AcceptOverSpares(_) | Self::AcceptUpload { .. } | Self::MarkSound(_) => None,
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
-            Self::TellOfFetching | Self::SetSealingKeys(_) => None,
+            Self::TellOfFetching | Self::SetSealingKeys(_) | Self::TellOfLack(..) => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. }
             | Self::Stop
@@ -477,6 +479,7 @@ pub enum Change {
     },
     ReceiptOwed(OfficeId, OwedReceipt),
     Fetching,
+    FileLacks(OfficeId, u64),
     SealingKeys(super::SealingKeys),
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),

@@ -11,7 +11,9 @@ mod authors;
 mod claims;
 mod command;
 mod dates;
+pub mod earlier;
 mod inbox;
+mod last_days;
 mod leases;
 mod load;
 mod memory;
@@ -41,6 +43,8 @@ pub use command::{
 };
 pub use dates::{CheckedDates, ClockOffset, Dating};
 pub(crate) use dates::{DATE_AGREEMENT, doubt_date_if_late};
+pub(crate) use last_days::DAY;
+pub use last_days::LastDays;
 pub use leases::{InboxQueue, Lease, LeaseKey, TurnStep};
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};

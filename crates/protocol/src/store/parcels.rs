@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 
 /// For one recipient and priority. They count as channels, so the rest of those stay for the mailbox's own mail.
 pub(crate) const MAX_SENDERS_STREAMS: usize = 32;
+const MAX_SIDE_LINES: usize = 16;
 /// Of one withdrawn message. A renewal makes the second.
 const MOST_COPIES_KEPT: usize = 2;
 /// A key's size against its message's, on 48 relays. More relays need less.
@@ -142,6 +143,11 @@ fn hold<T: Tables>(
         Labels::Tombstone { erases, keeps_unsent, serves_addressee } => {
             let mut held = tables.backlog(draft.to).parcels.range((sender, false)..=(sender, true));
             is_wanted = *serves_addressee || held.next().is_some();
+            let copy =
+                erases.iter().find_map(|label| copies(tables.backlog(draft.to), context, draft.to, *label).pop());
+            if let Some(row) = copy.map(|id| tables.outgoing(id)).transpose()?.flatten() {
+                carriage = Carriage::HeldAhead(sender, row.borrow().stream.main_line());
+            }
             changes = erase(tables, context, draft.to, erases, *keeps_unsent)?;
         }
     }
@@ -149,8 +155,10 @@ fn hold<T: Tables>(
     let has_disk = if has_freed_disk { can_deposit(tables, disk)? } else { tables.lacks_room(disk)?.is_none() };
     if is_wanted && has_disk && is_within_limits(tables, context, sender, draft, quota) {
         let (mut draft, stream) = (draft.clone(), Stream::of(&draft.content.envelope));
-        if stream.is_of_one_senders_parcels() && !may_use(tables.backlog(draft.to), sender, stream) {
-            draft.content.envelope.stream = None;
+        if stream.is_of_one_senders_parcels() {
+            let line =
+                [stream, stream.main_line()].into_iter().find(|it| may_use(tables.backlog(draft.to), sender, *it));
+            draft.content.envelope.stream = line.and_then(|line| line.parcel_envelope().stream);
         }
         changes.push(Change::Accepted(vec![admit(tables, context, (0, draft), carriage, None)?]));
     } else if let Labels::Tombstone { erases, .. } = labels {
@@ -159,18 +167,22 @@ fn hold<T: Tables>(
     Ok(changes)
 }
 
+fn copies(backlog: &Backlog, context: &Context, to: OfficeId, label: u64) -> Vec<MessageId> {
+    let copies = backlog.labelled.range((label, Incarnation(0), 0)..).take_while(|it| it.0 == label);
+    copies.map(|&(_, incarnation, seq)| MessageId { from: context.office, to, incarnation, seq }).collect()
+}
+
 fn erase<T: Tables>(
     tables: &mut T,
     context: &Context,
     to: OfficeId,
     labels: &[u64],
-    keeps_unsent: bool,
+    mut keeps_unsent: bool,
 ) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
-    for &label in BTreeSet::from_iter(labels) {
-        let copies = tables.backlog(to).labelled.range((label, Incarnation(0), 0)..).take_while(|it| it.0 == label);
-        let id = |&(_, incarnation, seq): &_| MessageId { from: context.office, to, incarnation, seq };
-        let copies = Vec::from_iter(copies.map(id));
+    let mut seen = BTreeSet::new();
+    for &label in labels.iter().filter(|label| seen.insert(**label)) {
+        let copies = copies(tables.backlog(to), context, to, label);
         for &id in &copies {
             // A sender could otherwise have one small tombstone after another read many rows.
             let may_stay = keeps_unsent && copies.len() <= MOST_COPIES_KEPT;
@@ -178,6 +190,8 @@ fn erase<T: Tables>(
                 changes.extend(outbox::cancel(tables, context, id)?);
             }
         }
+        // The first message is proof enough.
+        keeps_unsent &= copies.is_empty();
     }
     Ok(changes)
 }
@@ -191,7 +205,8 @@ fn may_use(backlog: &Backlog, sender: OfficeId, own: Stream) -> bool {
     let rivals: BTreeSet<Stream> = backlog.queues.keys().map(|(stream, _)| *stream).filter(is_rival).collect();
     !backlog.common_parcels.contains_key(&(sender, Stream::of_parcels(own.priority())))
         && rivals.len() < MAX_CHANNELS
-        && rivals.iter().filter(|stream| stream.is_of_parcels()).count() < MAX_SENDERS_STREAMS
+        && rivals.iter().filter(|it| it.is_of_parcels() && it.is_side_line() == own.is_side_line()).count()
+            < if own.is_side_line() { MAX_SIDE_LINES } else { MAX_SENDERS_STREAMS }
 }
 
 /// No sender may hold more of a quota than is still free, so that none can shut out the others, and its urgent mail is

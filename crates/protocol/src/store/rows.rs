@@ -174,12 +174,18 @@ pub enum Carriage {
     TombstoneOf(QueueId, u64),
     /// As `HeldFor`, with the label by which its sender can have it erased.
     HeldAs(OfficeId, u64),
+    /// As `HeldFor`, for a tombstone that has found its mail in this line, or in one beside it. Those wait for it.
+    HeldAhead(OfficeId, Stream),
 }
 
 impl Carriage {
     /// The sender of a parcel that this office holds as a mailbox.
     pub fn held_for(self) -> Option<OfficeId> {
-        if let Self::HeldFor(sender) | Self::HeldAs(sender, _) = self { Some(sender) } else { None }
+        if let Self::HeldFor(sender) | Self::HeldAs(sender, _) | Self::HeldAhead(sender, _) = self {
+            Some(sender)
+        } else {
+            None
+        }
     }
 
     /// A sealed copy of it may exist.
@@ -534,6 +540,16 @@ pub struct Round {
     /// The contact's store has changed since its last offer. Unless the new one vouches for the incarnation that had
     /// that offer, what was keyed is in doubt.
     pub has_moved: bool,
+    /// Every held copy has asked to be kept until its deadline, as none did before version 0.7.
+    pub lasts_to_deadlines: bool,
+    /// The stream whose copies go in each of the mailbox's [side lines](Stream::on_side_line).
+    pub side_lines: [Option<Stream>; Stream::SIDE_LINES],
+}
+
+impl Round {
+    pub(crate) fn side_line_of(&self, stream: Stream) -> Option<u8> {
+        (1..).zip(self.side_lines).find(|(_, its)| *its == Some(stream)).map(|(number, _)| number)
+    }
 }
 
 /// The three stores that a deposit rests on. If any of them is replaced, the mail is sealed again.
@@ -634,6 +650,8 @@ pub struct Cursor {
 
 impl Cursor {
     pub(crate) const SKIPPED_RANGES_KEPT: usize = 2048;
+    /// Every second message of a mailbox's default quota.
+    pub(crate) const MOST_RANGES_AHEAD: usize = 1 << 16;
 
     /// Moves on to `position`, past all that lies before it.
     pub(crate) fn skip_to(&mut self, position: u64) {
@@ -649,7 +667,13 @@ impl Cursor {
 
     pub(crate) fn write_off(&mut self, positions: std::ops::Range<u64>) {
         self.skipped.insert(positions);
-        self.known_from = self.known_from.max(self.skipped.keep_highest(Self::SKIPPED_RANGES_KEPT).unwrap_or(0));
+        let kept = Self::SKIPPED_RANGES_KEPT + self.ranges_ahead();
+        self.known_from = self.known_from.max(self.skipped.keep_highest(kept).unwrap_or(0));
+    }
+
+    /// Those that have had a tombstone, and that it has yet to reach.
+    pub(crate) fn ranges_ahead(&self) -> usize {
+        self.skipped.within(self.next..u64::MAX).count()
     }
 
     pub(crate) fn lose(&mut self, position: u64) {

@@ -1,10 +1,11 @@
 //! What an office needs of its store at a start. Rows are added one at a time, and leave only ranges behind.
 
 use super::{
-    Backlog, Carriage, Contact, Cursor, Header, Incoming, KeyReturn, OutboxUsage, Outgoing, Progress, Start, Watermark,
+    Backlog, Carriage, Contact, Cursor, Deadline, Header, Incoming, KeyReturn, LastDays, OutboxUsage, Outgoing,
+    Progress, Start, Watermark,
 };
 use crate::order::SeqBounds;
-use crate::{QueueId, Ranges};
+use crate::{QueueId, Ranges, Stream};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -53,7 +54,13 @@ pub struct StoredQueue {
     pub order: u64,
     /// `None` unless some of it has been sealed for a mailbox.
     pub sealed: Option<Box<StoredCopies>>,
+    /// Only for the notes that a mailbox holds.
+    pub tombstones: Option<Box<HeldTombstones>>,
 }
+
+/// For each line of parcels, the position of the last tombstone that it waits for.
+#[derive(Clone, Debug, Default)]
+pub struct HeldTombstones(pub(crate) BTreeMap<Stream, u64>);
 
 /// The positions of a queue's messages that have sealed copies.
 #[derive(Clone, Debug, Default)]
@@ -65,8 +72,11 @@ pub struct StoredCopies {
     pub below: u64,
     /// Withdrawn, and given tombstones since the start.
     pub buried: Ranges,
+    /// Withdrawn, and the mailbox has erased them but refused their tombstones.
+    pub refused: Ranges,
     /// Recalled since the start, for a receipt that called them damaged.
     pub healing: Ranges,
+    pub last_days: LastDays,
 }
 
 /// The positions of a queue's uncollected messages.
@@ -123,9 +133,16 @@ impl StoredQueue {
         if matches!(message.progress, Progress::Pending | Progress::Overdue(_)) {
             self.pending_since_ms = self.pending_since_ms.into_iter().chain(message.sent_at_ms.try_into()).min();
         }
+        if let Carriage::HeldAhead(_, line) = message.carriage {
+            let last = self.tombstones.get_or_insert_default().0.entry(line).or_default();
+            *last = message.position.max(*last);
+        }
         if message.carriage.was_sealed() {
             let copies = self.sealed.get_or_insert_default();
             copies.below = copies.below.max(position.end);
+            if let Deadline::Network(deadline) = message.deadline {
+                copies.last_days.add(message.position, deadline);
+            }
             match message.carriage {
                 Carriage::Held => copies.held.insert(position.clone()),
                 Carriage::Lapsed => copies.lapsed.insert(position.clone()),

@@ -20,6 +20,9 @@ pub struct Unfinished {
     /// The positions whose pieces have given their room to another file. They must come again before the last does.
     pub erased: Ranges,
     pub times_erased: u8,
+    /// How far its pieces had then fallen behind the least rate. Only the office keeps it.
+    #[serde(skip)]
+    pub lag: Time,
 }
 
 impl Unfinished {
@@ -75,8 +78,9 @@ impl Cursor {
         let inner = content.envelope.piece.filter(|piece| !piece.is_last());
         let keep_for = Time::from_secs(content.envelope.keep_for_s.unwrap_or(0));
         let (erased, times_erased) = self.unfinished.take().map(|it| (it.erased, it.times_erased)).unwrap_or_default();
-        self.unfinished =
-            inner.map(|piece| Box::new(Unfinished { piece, position, seq, came_at, keep_for, erased, times_erased }));
+        self.unfinished = inner.map(|piece| {
+            Box::new(Unfinished { piece, position, seq, came_at, keep_for, erased, times_erased, lag: Time::ZERO })
+        });
     }
 
     pub(crate) fn erased_bytes(&self) -> u64 {

@@ -81,9 +81,9 @@ pub struct Control {
     /// The peer has listed unfinished transfers, and the speaker has nothing left to send, so it makes no offer.
     #[n(13)]
     pub owes_nothing: Option<bool>,
-    /// The speaker is the hearer's mailbox, and has no parcel for it.
+    /// The speaker is the hearer's mailbox, and has passed on all its notes. It tells whether any parcel is left.
     #[n(20)]
-    pub holds_nothing: Option<bool>,
+    pub holds_mail: Option<bool>,
     /// The speaker's uplink is thin, so an offer is to list about this many queues.
     #[n(14)]
     pub most_queues: Option<u16>,
@@ -458,7 +458,7 @@ impl Control {
             crowded_window: None,
             token: None,
             owes_nothing: None,
-            holds_nothing: None,
+            holds_mail: None,
             most_queues: None,
             lacks_reply_key: None,
             reply_key: None,

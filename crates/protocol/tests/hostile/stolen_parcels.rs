@@ -60,6 +60,8 @@ impl Carrier {
             may_have_gone_back: None,
             first_offset: None,
             is_date_unchecked: None,
+            keeping: None,
+            outlasts: None,
             erases: None,
             keeps_unsent: None,
             deadline: None,

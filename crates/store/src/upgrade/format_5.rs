@@ -10,9 +10,9 @@ use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
 use splitmesh_placement::{EarlierMembers, MemberId};
+pub use splitmesh_protocol::store::earlier::{Contact, Round};
 pub use splitmesh_protocol::store::{
-    Account, Carriage, Contact, Deadline, EpochState, Era, Floor, KeyReturn, Lease, LeaseKey, Numbering, Progress,
-    Round, Route,
+    Account, Carriage, Deadline, EpochState, Era, Floor, KeyReturn, Lease, LeaseKey, Numbering, Progress, Route,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Stream, StreamKey, Time};
 use splitmesh_roster::OfficeId;

@@ -237,7 +237,7 @@ impl From<old::Cursor> for Cursor {
 fn record(old: old::Record) -> Option<Record> {
     Some(match old {
         old::Record::Cursor(queue, cursor) => Record::Cursor(queue, cursor.into()),
-        old::Record::Contact(peer, contact) => Record::Contact(peer, contact),
+        old::Record::Contact(peer, contact) => Record::Contact(peer, contact.into()),
         old::Record::Start(start) => Record::Start(start.into()),
         old::Record::Numbering(to, numbering) => Record::Numbering(to, numbering),
         old::Record::Replication { checkpoint, position, view, shard_map } => {

@@ -21,10 +21,9 @@ impl Receiver {
 
     /// A mailbox whose mail from this peer need wait no longer. It must be told.
     pub fn take_mailbox_with_room(&mut self, cx: &Context) -> Option<OfficeId> {
-        let (cursors, held_up) = (&self.cursors, &mut self.opener.as_mut()?.held_up);
-        let (&(mailbox, _), _) =
-            held_up.iter().find(|(_, it)| cursors.has_damage() || it.is_none_or(|it| it.is_over(cx, cursors)))?;
-        held_up.retain(|(other, _), _| *other != mailbox);
+        let opener = self.opener.as_mut()?;
+        let mailbox = opener.mailbox_to_resume(cx, &self.cursors)?;
+        opener.held_up.retain(|(other, _), _| *other != mailbox);
         Some(mailbox)
     }
 

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 pub(crate) struct Arrival {
     pub content: Content,
     pub parcel: Incoming,
+    pub came_at: Time,
 }
 
 #[derive(Default)]
@@ -93,7 +94,7 @@ impl Receiver {
                 piece: None,
                 expanded_len: None,
             };
-            Some(Arrival { content, parcel })
+            Some(Arrival { content, parcel, came_at: self.transfers.came_at(place)? })
         })
     }
 
@@ -112,7 +113,7 @@ impl Receiver {
     }
 
     /// To the member that holds the conversation with `from`.
-    pub fn pass_parcel(&mut self, cx: &mut Context, from: OfficeId, Arrival { content, parcel }: Arrival) {
+    pub fn pass_parcel(&mut self, cx: &mut Context, from: OfficeId, Arrival { content, parcel, .. }: Arrival) {
         let Some(standing) = &mut self.offer else { return };
         let next = (parcel.stream, parcel.id.incarnation, parcel.position + 1);
         let content = Content { envelope: parcel.stream.parcel_envelope(), ..content };

@@ -31,8 +31,11 @@ impl Receiver {
     pub fn share_room(&mut self, cx: &mut Context) -> FileRoom {
         let idle = self.cursors.give_way(cx);
         let direct = self.offer.iter().flat_map(|it| &it.without_room).map(|it| (it.place.0.priority(), it.need));
-        let held =
-            self.opener.iter().flat_map(|it| &it.held_up).filter_map(|(way, it)| Some((way.1, it.as_ref()?.need)));
+        let held = self
+            .opener
+            .iter()
+            .flat_map(|it| &it.held_up)
+            .filter_map(|(way, it)| Some((way.1.priority(), it.as_ref()?.need)));
         let files = direct.chain(held).filter(|(_, need)| need.piece.is_some());
         let lacks = files.map(|(priority, need)| self.cursors.lack(cx, priority, need));
         FileRoom { idle, lacking: lacks.filter(|bytes| *bytes > 0).min() }

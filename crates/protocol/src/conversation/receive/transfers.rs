@@ -44,6 +44,11 @@ impl Transfers {
         self.partials.get(&id).map(Box::as_ref)
     }
 
+    /// When the last share came of a message that is whole.
+    pub fn came_at(&self, place: Place) -> Option<Time> {
+        Some(self.get(self.whole.get(&place)?.transfer)?.progress_at)
+    }
+
     pub fn get_mut(&mut self, id: TransferId) -> Option<&mut Partial> {
         self.partials.get_mut(&id).map(Box::as_mut)
     }

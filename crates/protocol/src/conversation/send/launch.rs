@@ -140,6 +140,7 @@ impl Sender {
                 && !queue.is_paused(cx.now)
                 && self.may_go(cx, queue.id.stream, || queue.is_next_damaged())
                 && !(awaits_notes && queue.id.stream.is_of_parcels() && queue.id.stream != Stream::of_notes())
+                && !self.awaits_other_line(queue.id.stream)
                 && !self.leaves_to_mailbox(cx, queue)
                 && !self.saves_disk_for_parcel(cx, queue)
                 && !self.gathers(cx, path, queue)

@@ -108,10 +108,11 @@ impl Sender {
         self.outbox.queues().iter().filter(|queue| queue.id.stream == Stream::of_notes())
     }
 
-    /// This office is the peer's mailbox, and has passed on all its mail.
-    pub fn is_an_empty_mailbox(&self, cx: &Context) -> bool {
-        cx.links.roster().named_mailbox(cx.peer).is_some_and(|named| named.office() == cx.lineage.office)
-            && self.outbox.queues().iter().all(|queue| !queue.id.stream.is_of_parcels() || queue.is_empty())
+    /// See [`Control::holds_mail`](crate::wire::Control::holds_mail).
+    pub fn holds_mail(&self, cx: &Context) -> Option<bool> {
+        cx.links.roster().named_mailbox(cx.peer).filter(|named| named.office() == cx.lineage.office)?;
+        let is_held = |queue: &Queue| queue.id.stream.is_of_parcels() && !queue.is_empty();
+        self.notes().all(Queue::is_empty).then(|| self.outbox.queues().iter().any(is_held))
     }
 
     pub fn has_notes(&self) -> bool {
@@ -149,6 +150,15 @@ impl Sender {
             queue.unresolved().first().is_some_and(is_first)
         };
         cx.now < self.notes_first_until(cx) || priority != Priority::Urgent && self.notes().any(has_first_notes)
+    }
+
+    /// A line of held mail waits for the tombstones of its own mail. A side line also waits for the main one, which may
+    /// have its channel's earlier mail.
+    pub(super) fn awaits_other_line(&self, line: Stream) -> bool {
+        let earlier = [line.main_line(), Stream::of_parcels(line.priority())];
+        let is_earlier = |queue: &Queue| earlier.contains(&queue.id.stream) && !queue.is_resolved();
+        line.is_of_parcels() && self.notes().any(|notes| notes.has_tombstone_for(line.main_line()))
+            || line.is_side_line() && self.outbox.queues().iter().any(is_earlier)
     }
 
     /// Urgent mail goes both ways.

@@ -44,7 +44,9 @@ impl Cursors {
     ) {
         let key = (stream, incarnation);
         let cursor = &mut self.queues.entry(key).or_default().cursor;
+        let lag = cursor.unfinished.as_ref().map_or(Time::ZERO, |last| last.lag_after_a_piece(cx));
         cursor.note_piece(position, seq, content, cx.links.network_time(cx.now));
+        cursor.unfinished.iter_mut().for_each(|last| last.lag = lag);
         self.may_have_unfinished |= cursor.unfinished.is_some();
     }
 

@@ -9,7 +9,7 @@ use super::{Cursors, Queue, queue_id};
 use crate::conversation::Context;
 use crate::order::QueueKey;
 use crate::store::{Authors, Command, Floor, Watermark};
-use crate::wire::{Latest, Offer, Page, QueueOffer, SealedHeader};
+use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream};
 use splitmesh_sharing::Origin;
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,7 +78,7 @@ impl Cursors {
                 queue.skipped_below_seq = queue.skipped_below_seq.or(NonZeroU64::new(settled.next_seq));
             }
         }
-        self.forget_settled(cx, (living, settled.below_seq), offer.page.as_deref(), disowned);
+        self.forget_settled(cx, (living, settled.below_seq), Some(offer), disowned);
     }
 
     /// The latest of the mail that an incarnation has delivered.
@@ -129,7 +129,7 @@ impl Cursors {
         &mut self,
         cx: &mut Context,
         (newest, below_seq): (Incarnation, u64),
-        page: Option<&Page>,
+        offer: Option<&Offer>,
         disowned: Option<Incarnation>,
     ) {
         // Later incarnations can prove that they follow only one whose mail they know to have arrived.
@@ -139,8 +139,10 @@ impl Cursors {
         let whole = [disowned, lasts.first().map(|key| key.1)];
         let is_kept = |key: &QueueKey| key.1 != newest && (whole.contains(&Some(key.1)) || lasts.contains(key));
         let is_settled = |key: &QueueKey, queue: &Queue| {
-            page.is_none_or(|page| page.has(*key))
+            offer.and_then(|offer| offer.page.as_deref()).is_none_or(|page| page.has(*key))
                 && !is_kept(key)
+                // A header cannot tell whether the mail behind a tombstone is still to come.
+                && (offer.is_some() || queue.cursor.ranges_ahead() == 0)
                 && (key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq))
         };
         let count = self.queues.keys().filter(|key| !is_kept(key)).count();

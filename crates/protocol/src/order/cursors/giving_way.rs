@@ -1,27 +1,41 @@
-//! A file that has stopped coming gives its room to one that waits, and does not fail for that.
+//! A file that has stopped coming, or only trickles, gives its room to one that waits, and does not fail for that.
 //!
 //! Its pieces are erased, and still count as uncollected. Once its next piece has come and all of it would fit, they are
 //! called damaged, so its sender sends them again by either route. Its last piece waits for them.
 
 use super::{Cursors, queue_id};
-use crate::MessageId;
 use crate::conversation::Context;
 use crate::order::{Place, QueueKey};
 use crate::store::{Command, Content, Unfinished};
+use crate::{MessageId, Time};
 use splitmesh_sharing::Piece;
 
 /// Each erasure earns a file so many times the patience, so that one whose sender is rarely online still arrives.
 const PATIENCE_GROWTH: u32 = 4;
 
+/// A file that gets fewer in the first patience falls behind.
+const LEAST_PIECES: u32 = 16;
+
+impl Unfinished {
+    fn patience(&self, cx: &Context) -> Time {
+        cx.tuning.idle_file_patience.saturating_mul(PATIENCE_GROWTH.saturating_pow(self.times_erased.into()))
+    }
+
+    fn lag_now(&self, cx: &Context) -> Time {
+        self.came_at
+            .zip(cx.links.network_time(cx.now))
+            .map_or(Time::ZERO, |(at, now)| now.saturating_sub(at) + self.lag)
+    }
+
+    pub(super) fn lag_after_a_piece(&self, cx: &Context) -> Time {
+        self.lag_now(cx).min(self.patience(cx)).saturating_sub(cx.tuning.idle_file_patience / LEAST_PIECES)
+    }
+}
+
 impl Cursors {
     fn idle_files(&self, cx: &Context) -> impl Iterator<Item = (QueueKey, &Unfinished)> {
-        self.each_unfinished().filter(|(_, last)| {
-            let patience =
-                cx.tuning.idle_file_patience.saturating_mul(PATIENCE_GROWTH.saturating_pow(last.times_erased.into()));
-            let is_idle =
-                |came_at: crate::Time| Some(came_at.saturating_add(patience)) <= cx.links.network_time(cx.now);
-            last.came_at.is_some_and(is_idle) && last.bytes() > last.erased_bytes()
-        })
+        self.each_unfinished()
+            .filter(|(_, last)| last.lag_now(cx) >= last.patience(cx) && last.bytes() > last.erased_bytes())
     }
 
     /// Erases the idle files if their room is wanted. Returns the disk that they still take.
@@ -79,7 +93,10 @@ impl Cursors {
             return;
         }
         self.note_author(key, &content.envelope);
-        if self.queues.entry(key).or_default().cursor.refill(id.seq, &content, cx.links.network_time(cx.now)) {
+        let cursor = &mut self.queues.entry(key).or_default().cursor;
+        let lag = cursor.unfinished.as_ref().map_or(Time::ZERO, |last| last.lag_after_a_piece(cx));
+        if cursor.refill(id.seq, &content, cx.links.network_time(cx.now)) {
+            cursor.unfinished.iter_mut().for_each(|last| last.lag = lag);
             self.change(place, |queue, position| queue.inbox.damaged.remove(position));
             cx.room.inbox = cx.room.inbox.saturating_sub(Piece::LEN.into());
             self.last_command = cx.apply(Command::Refill { id, content });

@@ -184,12 +184,16 @@ impl Cursors {
         let cursor = &mut self.queues.get_mut(&key)?.cursor;
         let own = header.predecessor.filter(|(incarnation, _)| *incarnation == key.1);
         let positions = own.map_or(0, |(_, position)| position.saturating_add(1)).max(cursor.next)..end;
-        // More would push out what it knows of the past.
-        let has_room = cursor.skipped.within(cursor.next..u64::MAX).count() < Cursor::SKIPPED_RANGES_KEPT / 2;
+        let has_room = cursor.ranges_ahead() < Cursor::MOST_RANGES_AHEAD;
         (has_room && !positions.is_empty()).then(|| {
             cursor.write_off(positions.clone());
             self.last_command = cx.apply(Command::WriteOff(queue_id(cx, key), positions));
         })
+    }
+
+    /// Their tombstones may have come before a restart.
+    pub fn skip_written_off(&mut self, cx: &mut Context, header: &SealedHeader) {
+        self.skip_for(cx, header, self.expects_from((header.stream, header.incarnation)));
     }
 
     pub fn is_written_off(&self, (stream, incarnation, position): Place) -> bool {

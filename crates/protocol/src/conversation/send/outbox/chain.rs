@@ -3,7 +3,8 @@
 use super::{Outbox, was_offered};
 use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
-use crate::store::{Contact, ReplyKey, Round, Route};
+use crate::mailbox::{Keeping, Outlasts};
+use crate::store::{Contact, DAY, ReplyKey, Round, Route};
 use crate::wire::{Item, Receipt, SealedHeader};
 use crate::{QueueId, Ranges, StoreId, Stream, Time};
 use std::ops::Range;
@@ -44,7 +45,9 @@ impl Outbox {
         is_recalled: impl Fn(Stream) -> bool,
     ) {
         let has_moved = store != self.contact.store;
-        let round = self.round().map_or(Round { number: 0, route, held_since: None, has_moved }, |last| Round {
+        let (number, held_since, lasts_to_deadlines, side_lines) = Default::default();
+        let first = Round { number, route, held_since, has_moved, lasts_to_deadlines, side_lines };
+        let round = self.round().map_or(first, |last| Round {
             number: last.number.wrapping_add(1),
             route,
             has_moved: last.has_moved || has_moved,
@@ -63,7 +66,8 @@ impl Outbox {
 
     fn restart_holding(&mut self, cx: &mut Context) {
         let held_since = cx.links.network_time(cx.now);
-        let round = self.round().map(|round| Box::new(Round { held_since, ..round }));
+        let lasts = |round: Round| round.lasts_to_deadlines || !self.queues.iter().any(Queue::has_copies);
+        let round = self.round().map(|round| Box::new(Round { held_since, lasts_to_deadlines: lasts(round), ..round }));
         self.store_contact(cx, Contact { round, ..self.contact.clone() });
     }
 
@@ -80,7 +84,15 @@ impl Outbox {
         let (Some(round), Some(now)) = (self.round().filter(|_| self.has_held()), cx.links.network_time(cx.now)) else {
             return Time::MAX;
         };
-        match round.held_since.map(|since| (since + cx.tuning.parcel_life * 2 / 3).saturating_sub(now)) {
+        // Copies that are kept longer would pile up there.
+        let life = |since| {
+            let is_long = |queue: &Queue| {
+                queue.held() > 0 && queue.expired_before(u64::MAX) > since + DAY * Keeping::USUAL_DAYS.into()
+            };
+            let is_long = round.lasts_to_deadlines && self.queues.iter().any(is_long);
+            if is_long { DAY * Keeping::MOST_DAYS.into() } else { cx.tuning.parcel_life }
+        };
+        match round.held_since.map(|since| (since + life(since) * 2 / 3).saturating_sub(now)) {
             Some(left) if !left.is_zero() => return cx.now + left,
             Some(_) => {
                 self.queues.iter_mut().for_each(|queue| queue.renew(cx));
@@ -120,6 +132,46 @@ impl Outbox {
         }
     }
 
+    /// Call before a batch of this stream is sealed. A stream stays on its side line while it may have mail there,
+    /// which its later mail would otherwise overtake.
+    pub fn choose_line(&mut self, cx: &mut Context, stream: Stream, has_file: bool) {
+        let Some(round) = self.round() else { return };
+        let is_in_use = |stream: &Stream| self.queues.iter().any(|it| it.id.stream == *stream && it.may_have_copies());
+        let mut side_lines = round.side_lines.map(|line| line.filter(is_in_use));
+        if has_file
+            && !side_lines.contains(&Some(stream))
+            && let Some(free) = side_lines.iter_mut().find(|line| line.is_none())
+        {
+            *free = Some(stream);
+        }
+        if side_lines != round.side_lines {
+            let round = Some(Box::new(Round { side_lines, ..round }));
+            self.store_contact(cx, Contact { round, ..self.contact.clone() });
+        }
+    }
+
+    /// No parcel is erased before an earlier one of its stream, so none lacks its predecessor until all those have expired.
+    fn keeping(&self, cx: &Context, at: usize, position: u64, item: Item) -> (Option<Keeping>, Option<Outlasts>) {
+        let queue = &self.queues[at];
+        let expired_before =
+            |end| self.earlier(at).map(|it| it.expired_before(u64::MAX)).fold(queue.expired_before(end), Time::max);
+        let until = match item {
+            Item::Message { .. } => expired_before(position + 1),
+            Item::Tombstone(end) => expired_before(end),
+            Item::Inquiry => Time::ZERO,
+        };
+        let left = until.saturating_sub(cx.links.network_time(cx.now).unwrap_or(until)) + cx.tuning.deadline_grace;
+        let days = left.as_secs().div_ceil(DAY.as_secs()).min(Keeping::MOST_DAYS.into()) as u16;
+        let line = self.round().and_then(|round| round.side_line_of(queue.id.stream));
+        let keeping = Keeping { side_line: line.unwrap_or(0), days: if days > Keeping::USUAL_DAYS { days } else { 0 } };
+        let outlasts = (keeping.days > 0).then(|| {
+            let mut before = [(queue, position)].into_iter().chain(self.earlier(at).map(|it| (it, u64::MAX)));
+            let last_delivered = before.find_map(|(it, end)| Some((it.id.incarnation, it.last_delivered_before(end)?)));
+            Outlasts { others_at_s: expired_before(position).as_secs(), last_delivered }
+        });
+        (Some(keeping).filter(|it| *it != Keeping::default()), outlasts)
+    }
+
     /// For an item at `position` in the queue at `at`.
     pub fn header(&self, cx: &Context, at: usize, position: u64, item: Item) -> Option<SealedHeader> {
         let queue = &self.queues[at];
@@ -147,6 +199,10 @@ impl Outbox {
         let lacks_key = roster.named_mailbox(cx.lineage.office).is_none();
         let is_first_unsettled = queue.id.incarnation == cx.incarnation()
             && self.queues.iter().all(|other| other.id.incarnation == cx.incarnation() || other.is_empty());
+        // The recipient would forget predecessors that the parcels which this one overtakes still name.
+        let line = |it: Stream| (it.priority(), self.round().and_then(|round| round.side_line_of(it)));
+        let may_overtake =
+            self.queues.iter().any(|it| line(it.id.stream) != line(queue.id.stream) && it.may_have_copies());
         let their_epoch = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         let predecessor =
             own.map(|own| (queue, own)).or_else(|| self.earlier(at).find_map(|it| Some((it, last_in(it, u64::MAX)?))));
@@ -158,7 +214,10 @@ impl Outbox {
             Item::Inquiry => (predecessor.is_some_and(|(queue, (_, position))| queue.is_delivered(position)), false),
             Item::Tombstone(_) => (false, false),
         };
+        let (keeping, outlasts) = self.keeping(cx, at, position, item);
         Some(SealedHeader {
+            keeping,
+            outlasts,
             deadline: None,
             is_date_unchecked: None,
             erases: None,
@@ -169,7 +228,7 @@ impl Outbox {
                 .filter(|_| cx.lineage.has_run_since_return(queue.id.incarnation)),
             reopens: reopens.then_some(true),
             needs_vouching: needs_vouching.then_some(true),
-            settled_below: is_first_unsettled.then(|| self.least_seq(cx.incarnation())),
+            settled_below: (is_first_unsettled && !may_overtake).then(|| self.least_seq(cx.incarnation())),
             withdraws_in: (item != Item::Inquiry && in_stream().any(Queue::has_withdrawn)).then_some(their_epoch),
             store: self.round()?.route.recipient,
             round: self.round()?.number,
@@ -222,7 +281,7 @@ impl Outbox {
         let commands = cx.events.commands;
         let at = self.index(id).unwrap_or_else(|| self.queues.partition_point(|queue| queue.id.stream < id.stream));
         for queue in self.queues[at..].iter_mut().take_while(|queue| queue.id.stream == id.stream) {
-            queue.recall_from(cx, if queue.id == id { position } else { 0 }, false);
+            queue.recall_refused(cx, if queue.id == id { position } else { 0 });
         }
         // The first refusal of a batch recalls it all.
         if let Some(round) = self.round().filter(|_| cx.events.commands > commands) {

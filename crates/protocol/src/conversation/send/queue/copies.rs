@@ -4,8 +4,10 @@ use super::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, StoredCopies, Verdict};
 use crate::wire::{QueueAck, SealedHeader};
-use crate::{Incarnation, Ranges};
+use crate::{Incarnation, Ranges, Stream, Time};
 use splitmesh_planted::{Bug, is_planted};
+
+const MOST_HEALED_URGENTLY: u64 = 8;
 
 impl Queue {
     fn copies(&self) -> Option<&StoredCopies> {
@@ -76,6 +78,37 @@ impl Queue {
         self.copies().is_some_and(|copies| !copies.held.is_empty() || !copies.deposited.is_empty())
     }
 
+    /// Also those that count no longer, or that a tombstone has yet to erase.
+    pub fn may_have_copies(&self) -> bool {
+        self.first_undelivered().is_some_and(|first| first < self.sealed_below())
+    }
+
+    /// `deadline` is in network time.
+    pub fn note_sealed_deadline(&mut self, position: u64, deadline: Time) {
+        self.rows.sealed.get_or_insert_default().last_days.add(position, deadline);
+    }
+
+    /// When all the sealed mail before this position has.
+    pub fn expired_before(&self, position: u64) -> Time {
+        self.copies().map_or(Time::ZERO, |copies| copies.last_days.before(position))
+    }
+
+    pub fn last_delivered_before(&self, position: u64) -> Option<u64> {
+        self.rows.delivered.intersection(&self.rows.offered).within(0..position).last().map(|range| range.end - 1)
+    }
+
+    /// For a mailbox's notes: one that the recipient has yet to take withdraws mail in this line.
+    pub fn has_tombstone_for(&self, line: Stream) -> bool {
+        let last = self.rows.tombstones.as_ref().and_then(|tombstones| tombstones.0.get(&line));
+        last.is_some_and(|last| self.unresolved().first().is_some_and(|first| first <= *last))
+    }
+
+    /// The damaged messages that need a copy, if they are few. Many are the erased pieces of a file, which nobody is reading.
+    pub fn to_heal_urgently(&self) -> Ranges {
+        let few = self.copies().filter(|copies| copies.healing.count() <= MOST_HEALED_URGENTLY);
+        few.map(|it| it.healing.intersection(&it.lapsed).intersection(&self.rows.offered)).unwrap_or_default()
+    }
+
     pub fn recall_copies(&mut self, cx: &mut Context) {
         let copied = self.copies().into_iter().flat_map(|copies| copies.held.iter().chain(copies.deposited.iter()));
         self.recall(cx, &copied.collect());
@@ -115,6 +148,17 @@ impl Queue {
         withdrawn
     }
 
+    /// Those of them for which none has been refused.
+    pub fn to_bury_at_once(&self) -> Ranges {
+        let mut fresh = self.to_bury();
+        self.copies().into_iter().for_each(|copies| fresh.remove_all(&copies.refused));
+        fresh
+    }
+
+    pub fn has_copies_to_erase(&self) -> bool {
+        self.to_bury_at_once().first().is_some_and(|first| first < self.sealed_below())
+    }
+
     pub fn has_copies_to_bury(&self) -> bool {
         self.copies().is_some_and(|copies| self.to_bury().first().is_some_and(|first| first < copies.below))
     }
@@ -135,15 +179,19 @@ impl Queue {
     }
 
     pub fn note_buried(&mut self, below: u64) {
-        let buried = self.to_bury().within(0..below).collect();
-        self.rows.sealed.get_or_insert_default().buried.insert_all(&buried);
+        if let Some(grave) = self.to_bury().within(below.saturating_sub(SealedHeader::MOST_ERASED)..below).last() {
+            self.rows.sealed.get_or_insert_default().buried.insert(grave);
+        }
     }
 
     /// The tombstone that ends with this position was refused.
     pub fn bury_again(&mut self, position: u64) {
         let (Some(copies), end) = (&mut self.rows.sealed, position + 1) else { return };
         let grave = copies.buried.within(end.saturating_sub(SealedHeader::MOST_ERASED)..end).last();
-        grave.filter(|grave| grave.end == end).into_iter().for_each(|grave| copies.buried.remove(grave));
+        if let Some(grave) = grave.filter(|grave| grave.end == end) {
+            copies.buried.remove(grave.clone());
+            copies.refused.insert(grave);
+        }
     }
 
     /// Tombstones and inquiries may have been lost, so they go again.
@@ -165,6 +213,7 @@ impl Queue {
             copies.held.insert(position..position + 1);
             // A tombstone that has overtaken it erased nothing.
             copies.buried.remove(position..position + 1);
+            copies.refused.remove(position..position + 1);
         }
         if is_planted(Bug::TrustMailbox) {
             self.settle(cx, (position..position + 1).into(), Verdict::Delivered);
@@ -172,8 +221,10 @@ impl Queue {
     }
 
     pub(super) fn forget_copies(&mut self, positions: &Ranges) {
-        if let Some(StoredCopies { deposited, held, lapsed, buried, healing, .. }) = self.rows.sealed.as_deref_mut() {
-            [deposited, held, lapsed, buried, healing].into_iter().for_each(|set| set.remove_all(positions));
+        if let Some(StoredCopies { deposited, held, lapsed, buried, refused, healing, .. }) =
+            self.rows.sealed.as_deref_mut()
+        {
+            [deposited, held, lapsed, buried, refused, healing].into_iter().for_each(|set| set.remove_all(positions));
         }
     }
 
@@ -185,6 +236,13 @@ impl Queue {
         }
         self.recall(cx, &positions);
         self.ask_again();
+    }
+
+    /// The same, while the mailbox still has the tombstones.
+    pub fn recall_refused(&mut self, cx: &mut Context, position: u64) {
+        let positions: Ranges = self.rows.unsettled.within(position..u64::MAX).collect();
+        self.recall(cx, &positions.difference(&self.rows.delivered));
+        self.is_asked = false;
     }
 
     fn recall(&mut self, cx: &mut Context, positions: &Ranges) {
@@ -229,6 +287,10 @@ impl Queue {
     pub fn on_refused(&mut self, cx: &mut Context, told: Option<&QueueAck>) {
         let next = told.map_or(0, |told| self.reopen(told).next);
         self.recall_from(cx, next, told.is_some());
-        told.into_iter().for_each(|told| self.recall(cx, &told.damaged));
+        if let Some(told) = told.filter(|told| !told.damaged.is_empty()) {
+            self.recall(cx, &told.damaged);
+            let damaged = told.damaged.intersection(&self.rows.delivered);
+            self.rows.sealed.get_or_insert_default().healing.insert_all(&damaged);
+        }
     }
 }

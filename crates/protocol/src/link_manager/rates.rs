@@ -166,7 +166,7 @@ impl RateEstimator {
     pub fn wants_probe(&self, direction: Direction, slot: Slot) -> bool {
         match direction {
             Direction::Up => self.uplink.wants_probe(slot, self.jammers),
-            Direction::Down => self.downlink.wants_probe(slot, self.jammers),
+            Direction::Down => self.downlink.wants_probe(slot, self.jammers, &self.tuning),
         }
     }
 

@@ -114,8 +114,13 @@ impl Downlink {
         }
     }
 
-    pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
-        self.probes.is_due(self.meter.received, slot, jammers)
+    /// Pings are spaced by bytes. On a link that has slowed sharply, one round would then take many seconds.
+    pub fn wants_probe(&self, slot: Slot, jammers: usize, tuning: &RateTuning) -> bool {
+        let is_far_short = |(arriving, _)| arriving < self.controller.proven_kbit_s() / tuning.steepest_fall;
+        let prompt = self.controller.most_delay(tuning).max(tuning.long_queue);
+        let has_slowed = self.meter.last.is_some_and(is_far_short)
+            && self.probes.are_late_and_sparse(self.meter.received_at, prompt, tuning.long_queue / 2);
+        self.probes.is_due(if has_slowed { u64::MAX } else { self.meter.received }, slot, jammers)
     }
 
     /// The next is due after `spacing` more bytes.
@@ -173,8 +178,9 @@ impl Downlink {
                     && is_fresh
                     && !is_recovering
                     && !(is_late && (is_exceeded || self.controller.is_as_declared())),
-                // Pongs that come out of turn have not been in one queue.
-                is_saturated: !round.is_lossy && (has_lasted && is_fresh || is_late && self.controller.is_on_trial()),
+                // Pongs that come out of turn have not been in one queue, but no chance loss halves what arrives.
+                is_saturated: (!round.is_lossy || has_lasted && before.is_some_and(|rate| arriving_kbit_s < rate / 2))
+                    && (has_lasted && is_fresh || is_late && self.controller.is_on_trial()),
                 is_lossy: false,
                 is_far_below: false,
                 is_to_blame: is_confirmed && is_uplink_quiet

@@ -97,6 +97,12 @@ impl<Mark: Copy> Probes<Mark> {
         bytes >= self.next_at && self.out.iter().rev().take(2 * jammers).all(|probe| probe.slot != slot)
     }
 
+    /// Whether the last was sent `pause` ago, and one of the last few is later than `prompt`.
+    pub fn are_late_and_sparse(&self, now: Time, prompt: Time, pause: Time) -> bool {
+        self.out.back().is_some_and(|last| now >= last.timing.sent_at + pause)
+            && self.out.iter().rev().take(4).any(|probe| probe.delay(now) > prompt)
+    }
+
     pub fn add(&mut self, slot: Slot, timing: Timing, mark: Mark, next_at: u64) {
         self.out.drain(..usize::from(self.out.len() >= MOST_OUT));
         self.out.push_back(Probe { slot, timing, is_behind_frame: self.follow_frames, answered_at: None, mark });

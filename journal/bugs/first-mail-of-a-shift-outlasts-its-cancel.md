@@ -1,6 +1,6 @@
 # A cancel does not erase the first mail of a shift
 
-Found by an independent tester (a model) in 0.7.0. 0.6.0 erased nothing.
+**Open.** Found by an independent tester (a model) in 0.7.0. 0.6.0 erased nothing.
 
 **Promise.** "A cancel has the mailbox erase the message. Keep the sender on for a few seconds after it" (docs/mailboxes.md).
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model) in 0.7.0. 0.6.0 erased nothing.
 
 **Cause.** `Outbox::tombstone` sets `keeps_unsent` for the first messages of a queue, since `Cursors::expects_from` counts no write-off at a cursor that has passed nothing.
 
-**Fix.** The mailbox keeps only the first message that the tombstone lists, which is one piece of a file. Once the cursor has passed that, the rest of the run counts as passed.
+**Fixed in part.** The mailbox keeps only the first message that the tombstone lists, which is one piece of a file. Once the cursor has passed that, the rest of the run counts as passed. To keep nothing, the cursor would have to store a write-off's predecessor.
 
 **Test.** `mailboxes/first_mail_of_a_shift_outlasts_its_cancel.py`

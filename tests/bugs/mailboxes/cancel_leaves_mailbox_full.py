@@ -1,4 +1,3 @@
-# Expected to fail: after a cancel emptied the mailbox
 """Promise: `mailbox_full` is for "mail that does not fit" (docs/mailboxes.md).
 
 Trigger: plain use. The right file does not fit beside a wrong one that is held, so its sender cancels the wrong one.

@@ -1,4 +1,3 @@
-# Expected to fail: that were not cancelled never came
 """Promise: once a message reads `held` "its sender may then be switched off", and "mail arrives in the recipient's next
 shift" (docs/mailboxes.md).
 

@@ -1,4 +1,3 @@
-# Expected to fail: did not get it in its shift
 """A sender leaves mail with a deadline of 90 days at a mailbox. Both offices are then away for 32 days.
 
 --control: they are away for 25.

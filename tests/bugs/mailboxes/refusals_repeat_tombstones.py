@@ -1,4 +1,3 @@
-# Expected to fail: an urgent report reads
 """Promise: `mailbox_full` is for "mail that does not fit" (docs/mailboxes.md), and urgent mail has its own room.
 
 Trigger: plain use. A sender fills its share of a mailbox, and cancels 40 scattered notes while later mail of that

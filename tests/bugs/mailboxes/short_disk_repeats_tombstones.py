@@ -1,4 +1,3 @@
-# Expected to fail: more parcels
 """Promise: a cancelled message is "sent no more" (docs/api.md), and "A cancel has the mailbox erase the message"
 (docs/mailboxes.md).
 

@@ -1,4 +1,3 @@
-# Expected to fail: the cancelled note reads
 """Promise: a sender hears what became of held mail in its own next shift (docs/mailboxes.md), and `overdue` mail
 "becomes `delivered` or `failed` when the recipient answers" (docs/api.md).
 

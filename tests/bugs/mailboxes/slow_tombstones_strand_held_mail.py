@@ -1,4 +1,3 @@
-# Expected to fail: an urgent note that was not cancelled
 # Takes minutes.
 """Promise: once a message reads `held` "its sender may then be switched off", and "mail arrives in the recipient's next
 shift" (docs/mailboxes.md).

@@ -2,6 +2,7 @@
 
 use crate::mailboxes::{MAILBOX, THIRD, await_held, day, recipient_away, shift, workload};
 use crate::support::*;
+use splitmesh_lab::sim::{Options, Sim};
 use splitmesh_lab::workload::{Action, Node};
 use splitmesh_protocol::store::{Progress, Reason};
 
@@ -80,10 +81,11 @@ fn while_the_mailbox_takes_nothing() {
 
 #[test]
 fn after_the_recipient_has_named_another_mailbox_or_none() {
-    let mut workload = workload();
-    workload.offices[SENDER].mailbox = Some(THIRD);
     for next in [Some(THIRD), None] {
-        let mut sim = recipient_away(&workload);
+        let mut sim = Sim::new(&workload(), Options { any_mailbox: true, ..Options::new(1) }).unwrap();
+        sim.bring_up();
+        sim.run_for(seconds(10));
+        act(&mut sim, [Action::Stop(office(RECIPIENT))]);
         let rows = send_many(&mut sim, 2, 100);
         await_held(&mut sim, &rows);
         act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Stop(office(SENDER))]);

@@ -1,4 +1,3 @@
-# Expected to fail: had room again
 """Promise: `mailbox_full` is for "mail that does not fit" (docs/mailboxes.md).
 
 Trigger: the mailbox's disk is full for a moment while a note before a held file is cancelled. --control: it is not

@@ -3,7 +3,7 @@
 use super::Office;
 use crate::mailbox::{Address, Disposal, Keeping, parcel_for};
 use crate::store::{Command, DAY, Handling, Incoming, ParcelWord};
-use crate::{MAX_FRAME, Stream};
+use crate::{MAX_FRAME, Stream, Time};
 use splitmesh_roster::{OfficeId, Update};
 
 /// No tombstone or receipt is longer.
@@ -100,24 +100,12 @@ impl Office {
             && let Some(arrival) = self.call(carrier, |it, cx| it.next_parcel(cx))
         {
             let (parcel, body) = (arrival.parcel, arrival.content.body.clone());
-            let (came_at, is_mail) = (arrival.came_at, Address::is_of_mail(&body));
-            let is_by_former_mailbox =
-                |it: &Self, from| is_mail && from != carrier && it.own_mailbox() != Some(carrier);
+            let came_at = arrival.came_at;
             let disposal = match self.mailroom.dispose(self.id(), self.roster(), carrier, &body, &self.tuning.office) {
-                // Its key may have been revoked in an absence too short to notice.
-                Disposal::Open { from } if is_mail && from != carrier && !self.links.confirm_rules_since(came_at) => {
-                    return;
+                Disposal::Open { from } if from != carrier && Address::is_of_mail(&body) => {
+                    let Some(disposal) = self.judge_held_mail(from, carrier, came_at) else { return };
+                    disposal
                 }
-                Disposal::Open { from } if is_by_former_mailbox(self, from) => match self.own_mailbox() {
-                    Some(mailbox) if self.owned.holds(mailbox) && self.roster().may_serve(mailbox, self.id()) => {
-                        if !self.mailroom.has_had_notes_since(came_at, carrier) {
-                            return self.ask_for_notes();
-                        }
-                        Disposal::Open { from }
-                    }
-                    // Nobody here can say whether it has been cancelled. Its sender sends it again.
-                    _ => Disposal::Refuse,
-                },
                 disposal => disposal,
             };
             match disposal {
@@ -144,6 +132,23 @@ impl Office {
                 Disposal::Refuse => self.wake(carrier, |it, cx| it.take_parcel(cx, parcel, Handling::Refuse)),
             }
         }
+    }
+
+    /// `None` until the office has caught up with what could have stopped it: a cancel, of which only its present mailbox
+    /// hears, or a revocation in an absence too short to notice. A sender hands over again what is refused.
+    fn judge_held_mail(&mut self, from: OfficeId, carrier: OfficeId, came_at: Time) -> Option<Disposal> {
+        let can_ask = |mailbox| self.owned.holds(mailbox) && self.roster().may_serve(mailbox, self.id());
+        match self.own_mailbox() {
+            Some(mailbox) if mailbox == carrier => {}
+            Some(mailbox) if can_ask(mailbox) => {
+                if !self.mailroom.has_had_notes_since(came_at, carrier) {
+                    self.ask_for_notes();
+                    return None;
+                }
+            }
+            _ => return Some(Disposal::Refuse),
+        }
+        self.links.confirm_rules_since(came_at).then_some(Disposal::Open { from })
     }
 
     /// A receipt may tell of mail that was skipped as late, which must have expired here first. Mail that was opened in

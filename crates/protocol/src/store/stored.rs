@@ -52,15 +52,9 @@ pub struct StoredQueue {
     pub pending_since_ms: Option<std::num::NonZeroU64>,
     /// The order of one of its messages, which places it among the other queues of its stream.
     pub order: u64,
-    /// `None` unless some of it has been sealed for a mailbox.
+    /// `None` unless some of it has been sealed for a mailbox, or is a tombstone that this one holds.
     pub sealed: Option<Box<StoredCopies>>,
-    /// Only for the notes that a mailbox holds.
-    pub tombstones: Option<Box<HeldTombstones>>,
 }
-
-/// For each line of parcels, the position of the last tombstone that it waits for.
-#[derive(Clone, Debug, Default)]
-pub struct HeldTombstones(pub(crate) BTreeMap<Stream, u64>);
 
 /// The positions of a queue's messages that have sealed copies.
 #[derive(Clone, Debug, Default)]
@@ -77,6 +71,8 @@ pub struct StoredCopies {
     /// Recalled since the start, for a receipt that called them damaged.
     pub healing: Ranges,
     pub last_days: LastDays,
+    /// Among a mailbox's notes: for each line of parcels, the position of the last tombstone that it waits for.
+    pub held_tombstones: BTreeMap<Stream, u64>,
 }
 
 /// The positions of a queue's uncollected messages.
@@ -134,7 +130,7 @@ impl StoredQueue {
             self.pending_since_ms = self.pending_since_ms.into_iter().chain(message.sent_at_ms.try_into()).min();
         }
         if let Carriage::HeldAhead(_, line) = message.carriage {
-            let last = self.tombstones.get_or_insert_default().0.entry(line).or_default();
+            let last = self.sealed.get_or_insert_default().held_tombstones.entry(line).or_default();
             *last = message.position.max(*last);
         }
         if message.carriage.was_sealed() {

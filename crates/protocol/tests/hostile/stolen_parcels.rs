@@ -151,13 +151,13 @@ fn mail_that_is_sealed_again_is_marked_however_often_its_senders_copy_has_restar
 
 #[test]
 fn an_offices_own_key_signs_no_parcel_to_it() {
-    let (victim, friend) = (&NETWORK.offices[VICTIM.0 as usize], &NETWORK.offices[FRIEND.0 as usize]);
-    for (signer, delivered) in [(victim, 0), (friend, 1)] {
+    let [victim, sender] = [VICTIM, STOLEN].map(|id| &NETWORK.offices[id.0 as usize]);
+    for (signer, delivered) in [(victim, 0), (sender, 1)] {
         let mut world = field_office();
         let mut carrier = Carrier::new(&mut world, &NETWORK);
-        (carrier.secret.secret, carrier.author.identity) = (victim.agree(friend.public()).unwrap(), signer.clone());
+        carrier.author.identity = signer.clone();
         let header = carrier.header(Item::Message { seq: 0, in_doubt: false });
-        let parcel = carrier.seal(Address { from: FRIEND, to: VICTIM }, &header, &content(1, 100));
+        let parcel = carrier.seal(FROM_THIEF, &header, &content(1, 100));
         carrier.carry(&mut world, parcel);
         assert_eq!(world.victim.inbox.len(), delivered);
     }

@@ -99,7 +99,7 @@ impl Queue {
 
     /// For a mailbox's notes: one that the recipient has yet to take withdraws mail in this line.
     pub fn has_tombstone_for(&self, line: Stream) -> bool {
-        let last = self.rows.tombstones.as_ref().and_then(|tombstones| tombstones.0.get(&line));
+        let last = self.copies().and_then(|copies| copies.held_tombstones.get(&line));
         last.is_some_and(|last| self.unresolved().first().is_some_and(|first| first <= *last))
     }
 

@@ -1,6 +1,6 @@
 # A moment's full disk at the mailbox stops a channel for half an hour after a cancel
 
-**Open.** Found by an independent tester (a model) in 0.7.0. It came with 0c1e3bab.
+Found by an independent tester (a model) in 0.7.0. It came with 0c1e3bab.
 
 **Promise.** "Mail that does not fit waits at its sender as `mailbox_full`" (docs/mailboxes.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The refused tombstone recalls the file. Its second copy is refused too, which pauses the stream for as long as it takes at 32 kbit/s.
 
-**Fix to try.** End that pause when the tombstone is held.
+**Fix.** That pause ends when the tombstone is held.
 
 **Test.** `mailboxes/refused_tombstone_doubles_held_mail.py`

@@ -14,6 +14,6 @@ Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 
 **Weighed.** Charging every key at the acceptance would refuse bulletins that 0.6 carried. Refusing a key at the limit would let one office that leaves halfway stop the bulletin for all others.
 
-**Cost.** A spare that has lost its key is shared a second time if its recipient loses it. Keys under way can still pass a limit: those of a slow or full office, or of one that leaves halfway, stay until the mail arrives or fails. Only the disk bounds them.
+**Cost.** A spare that has lost its key is shared a second time if its recipient loses it. Keys under way can still pass a limit: those of a slow or full office, or of one that leaves halfway, stay until the mail arrives or fails. Only the disk bounds them, and `keys_for_silent_offices_pass_the_limit.py` is expected to fail.
 
 **Test.** `keys_pass_the_outbox_limit.py` and `copies_pass_the_outbox_limit.py`

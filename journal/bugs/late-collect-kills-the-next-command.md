@@ -10,6 +10,6 @@
 
 **Fix.** If the 409 comes while the lease still had time, and the message has left the inbox, the command may finish. A `recv` that was paused beyond its lease still kills.
 
-**Cost, and what is left.** The channel's next message can begin while that command finishes, as in 0.6. A collect does not name its claim, so a late one still lands if the second command has failed halfway for another reason.
+**Cost, and what is left.** The channel's next message can begin while that command finishes, as in 0.6. That takes a collect with no claim: `recv` now [names its own](late-collect-hides-a-stopped-command.md), so the test makes such a collect itself.
 
 **Test.** `receiving/late_collect_kills_the_next_command.py`

@@ -39,6 +39,8 @@ def test():
     work("second", second)
     if not CONTROL:
         first.start()
+        # That of `recv` names its claim, and so does nothing. Another program's need not.
+        second.collect(id)
         sender.await_state(id, "collected")
     within(Path("second.err").read_text, 6)
     Path("second.go").touch()

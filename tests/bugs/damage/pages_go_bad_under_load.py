@@ -50,6 +50,8 @@ def test():
         until(has_noticed, 120, "no damage was met", 0.2)
         if not within(is_back, 120):
             return f"a damaged member does not come back: {member.last_words()}"
+        if not member.metric("outvoted_total") and not member.said("catalog"):
+            return f"a member started again, though only its database was damaged: {member.last_words()}"
         net.healthy()
     is_over.set()
     for sender in senders:

@@ -162,3 +162,18 @@ fn mail_whose_key_or_ledger_is_lost_is_rescued() {
     assert_all_delivered(&mut sim, minutes(1));
     assert_eq!(count_of(&sim, "rescue"), 1);
 }
+
+/// Expected to fail: votes go by operator, so these relays are no quorum, though they allow a safe plan.
+#[test]
+#[should_panic(expected = "Waiting(NoQuorum)")]
+fn mail_moves_over_42_of_60_relays_while_the_anchor_is_away() {
+    let mut sim = up(&uniform_workload(12, 60, 3));
+    let relays = sim.workload().relays.clone();
+    let two_of = |operator| (0..60).zip(&relays).filter(move |(_, relay)| relay.operator == operator).take(2);
+    act(&mut sim, (0..9).flat_map(two_of).map(|(relay, _)| Action::Kill(Target::Node(Node::Relay(relay)))));
+    act(&mut sim, [Action::Kill(office(0))]);
+    sim.run_for(minutes(2));
+    let row = sim.send(1, 2, 100);
+    sim.run_for(minutes(1));
+    assert_eq!(rows_read(&sim), [row], "{:?}", sim.activity(row));
+}

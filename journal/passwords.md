@@ -31,4 +31,5 @@ grant. In truth the bystander's message now tipped the recipient into spilling, 
 - A thief who has copied the store knows the secrets of the starts so far. A plain office draws the next at random. Members derive theirs from the store's key, since all must apply the same.
   A digest of the content would hold against that thief too.
 - Passwords have 64 bits, so a thief who can do 2^64 hashes within one start can find one.
-- A thief can still replace a message that is damaged in the recipient's inbox.
+
+Version 0.7 adds [digests](digests.md).

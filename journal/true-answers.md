@@ -80,7 +80,6 @@ Most scripts of over a minute were not looped ten times. Many new Rust tests wer
 
 - A collect names no claim, so a late one lands after a second worker has failed halfway. A snapshot's rollback revives leases.
 - A forked voter, or a forked learner during an upgrade, exits at once, so the others may wait for it.
-- A stopped file has an `exposure`, but no audit entry under its own id.
 - At an upgrade after a power cut, a damaged member with a lower id may beat the only sound one. `member list` then gives wrong advice to one that waits.
 - Beside a full uplink, a downlink that rose from 1 to 20 Mbit/s brought mail no faster for 150 s. On 64 kbit/s, an urgent note waited over 60 s after ragged collects and a restart.
 - A 0.5 file whose first piece failed is never cleared. `keep_seat` never retries a failed write.

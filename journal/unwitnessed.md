@@ -70,7 +70,7 @@ It delayed that message on a thin link, and explorer seed 1748 then passed its b
 
 ## What is left
 
-- A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed.
+- A mailbox that lies can replay a parcel to a recipient whose rollback went unnoticed. Since 0.7 that is [marked](bugs/replay-after-unwitnessed-start-is-unmarked.md).
 
 The waiver first held for every office of a check, so one honest crash hid another office's rollback. It now takes an office's name. An honest office still needs it: a crash and a rollback to a snapshot of the running
 office leave the same disk, and relays that have heard the same.

@@ -24,7 +24,7 @@ fn damage(draw: &mut Draw, shape: &mut Shape, shares: &mut Vec<(u16, Vec<u8>)>) 
 libfuzzer_sys::fuzz_target!(|script: &[u8]| {
     if let Some(envelope) = Envelope::decode(script) {
         assert!(envelope.meta.iter().all(|(name, value)| !name.contains('=') && !value.contains(char::is_control)));
-        assert_eq!(Envelope::decode(&envelope.encode().unwrap()), Some(envelope));
+        assert_eq!(Envelope::decode(&envelope.encode_with_commitment().unwrap()), Some(envelope));
     }
     let mut draw = Draw(Unstructured::new(script));
     let envelope = Envelope { filename: draw.maybe(|draw| "é".repeat(draw.below(128).into())), ..Envelope::default() };

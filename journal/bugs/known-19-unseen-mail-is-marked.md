@@ -24,3 +24,6 @@ needless mark is the safe error.
 An independent tester (a model) then got collected mail again with no mark in two ways: [the staff page passed the note by](mail-read-on-the-page-is-unmarked.md), and [a run with no link and other memory leaves no trace](mail-collected-elsewhere-is-unmarked.md). The second is the argument above once more, with the memory the same too. Both scripts stay, for the next attempt.
 
 A record on the disk at a clean stop is wrong as well: stop, snapshot, start with no link, list, roll back.
+
+**The two histories, in full.** In the first, mail arrives unseen, the machine is switched off, and it starts again. In the second, its disk gets a snapshot while it is off, runs elsewhere with no link, shows the mail, and is put back.
+At the last start the disk, the memory, the relays and every peer are the same in both. Promise 1 needs the mark in the second, and an office with no link must show its inbox. So the first has the mark too, which P7 allows.

@@ -31,7 +31,10 @@ every collect, or be lost at each restart of the recipient. The sender too has o
 If those and the kept cursors' add up to the highest number plus one, every message was delivered. The restored sender sends the message again, so the recipient sees its number, and answers `collected`.
 Neither the sender nor the wire changed. The watermark is now written twice for each batch of forgotten cursors: counting in the first write would count a cursor twice after a crash, and could hide a gap.
 
-**What is left.** The answer is still `maybe_delivered`, which is true, if any mail of that start to that recipient was cancelled, expired, rejected or lost, or came before 0.6; if the message is past its deadline or goes by mailbox;
-if its channel has had mail since it was forgotten; or if the recipient has since forgotten cursors of a later start. `forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived` has the first.
+**Fix, beside mail that never arrived.** The watermark now also has ranges of collected numbers. They need no write for each collect: they gather in memory, and are stored when cursors are forgotten.
+A restart loses those since then, but for each cursor's last. That only leaves doubt. The cost is up to 1,024 ranges for each sender.
 
-`forgotten_mail_reads_collected_beside_some_that_never_arrived` shows what is left, and is expected to fail.
+**What is left.** The answer is still `maybe_delivered`, which is true, outside those ranges; if the message came before 0.6, is past its deadline or goes by mailbox;
+if its channel has had mail since it was forgotten; or if its start had stopped cleanly before the backup, since such mail needs [a digest](../digests.md).
+
+**Tests.** `forgotten_mail_reads_collected_beside_some_that_never_arrived` and `forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived`.

@@ -14,4 +14,5 @@
 
 **Test.** `mail_waits_alert_stays_silent.py`.
 
-**Cost.** The store does not keep when mail last moved. So after a restart, the figure for an old backlog is too high until the recipient takes the next message.
+**That fix raised false alerts.** After a restart, an old backlog that was moving read as stalled since its acceptance. The store now keeps when mail last arrived at each recipient, in a row that it writes at most every 10 s.
+The test is `restart_counts_moving_mail_as_stalled.py`.

@@ -12,6 +12,6 @@
 
 **Cost.** A parcel that 0.6 sealed for a successor's present key is sealed once more.
 
-**What is left.** A receipt names no key either, and one from 0.6 can hold a rejection's words. It cannot be told from a new one, so it still leaves.
+**Receipts.** They named no key either, and one from 0.6 can hold a rejection's words. New ones name it, for 8 bytes, so one rule now covers every parcel. The test is `no_receipt_leaves_for_a_replaced_key`.
 
 **Test.** `upgrades/old_parcel_leaves_for_a_replaced_key.py`.

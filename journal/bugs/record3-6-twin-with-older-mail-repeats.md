@@ -34,3 +34,7 @@ A restored sender has made none, which answers the objection above. The test is 
 and then seals that mail for a mailbox, before it has spoken to the recipient. That was found by reading. The recipient's [horizon](../horizon.md) has since replaced the sender's guess, on both routes.
 
 `an_office_repeats_nothing_however_often_its_copy_has_restarted` shows what is left, and is expected to fail.
+
+**Why no exact answer exists.** In one history the copy delivered message m, and in the other it was cancelled there. The copy then restarts until the recipient, whose memory is bounded, has the same state in both. The original never heard of either.
+Its offer of m is delivered in both, which repeats it in the first, or refused in both, which withholds sound mail in the second. Refusing with `maybe_delivered` would keep promise 1, so this is no proof against that design. It was not built:
+it would also fail the new mail of an office that a snapshot took back by 65 starts.

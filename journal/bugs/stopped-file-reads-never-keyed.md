@@ -13,3 +13,5 @@ Found by an independent tester (a model) in 0.6.0, whose guides are quoted here.
 **Fix.** `exposure` comes from all pieces' ledgers, and the first piece that is keyed sets the file's `after_ms.keyed`. See [What a message's row says](../one-row-for-a-message.md).
 
 **Test.** `stopped_file_reads_never_keyed.py`
+
+**The audit.** It had such a file's ledgers only under its pieces' ids, which no client knows. Those entries now name the file in `piece_of`. The same script checks that.

@@ -1,10 +1,19 @@
 # A thief who has the store too makes true mail read `delivered`
 
-**Open.** Found by the developers (models), when they added [passwords](../passwords.md).
+**Fixed, but for a sender that may have gone back.** Found by the developers (models), when they added [passwords](../passwords.md).
 
-**Cause.** The password that tells an office's mail from a thief's is in its store.
+**Cause.** The password that tells an office's mail from a thief's is in its store. No secret helps, since queued mail must leave after a restart with only what the store has.
 
-**Weighed, and not built.** No secret helps, since queued mail must leave after a restart with only what the store has. The receipt must depend on the content. That needs a hash in each sent row and a digest in each cursor,
-so a migration of both, and a rule for every skip and rollback. A wrong rule fails honest mail.
+**Fix.** Receipts [depend on the content](../digests.md). Mail for which other content has arrived fails with `maybe_delivered`. A damaged message, or an erased piece of a file, is taken again only with its first digest.
 
-**Test.** `a_senders_stolen_key_and_store_make_none_of_its_mail_read_delivered` is expected to fail.
+**Tests.** `a_senders_stolen_key_and_store_make_none_of_its_mail_read_delivered`, `a_thiefs_later_mail_does_not_cover_its_forgery`, `a_thief_does_not_replace_a_damaged_message`, and those of `store/trail.rs`.
+
+**What is left.** Mail from before 0.7 has no digest. And take two histories, in which a sender starts on a disk from the middle of a run, with message n pending.
+
+1. The run went on, delivered n and much more, and was then undone by a restore.
+2. The run ended there. A thief with a copy of the disk delivered another n, and much more.
+
+The thief can do all that the lost run could, so only a record of n's own content tells them apart. A backup can end at any n, so the recipient would have to keep one for every message that it ever had.
+With bounded memory, the sender says `collected` in both, or `maybe_delivered` in both, which is [the wrong answer after a plain restore](known-5-restored-sender-cannot-learn-fates.md). It says `collected`, and only if that run did not stop cleanly and the relays do not bear its store out.
+Keeping the last few thousand digests would make the thief send that many more. That was not built.
+`a_thiefs_later_mail_covers_no_forgery_from_a_sender_that_may_have_gone_back` is expected to fail.

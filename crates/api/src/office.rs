@@ -17,6 +17,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// A few round trips to the relays.
 const WAIT_FOR_STANDING: std::time::Duration = std::time::Duration::from_secs(3);
+use crate::outbox::salts;
+use splitmesh_sharing::Salt;
 
 pub type Answer<T> = Result<std::result::Result<T, Failure>>;
 
@@ -25,6 +27,8 @@ pub type Answer<T> = Result<std::result::Result<T, Failure>>;
 pub struct Staged {
     pub upload: UploadId,
     pub len: u32,
+    /// Its pieces'. `None` if version 0.6 began it.
+    pub salt: Option<Salt>,
 }
 
 /// The part of the outbox that this task's mail is charged to.
@@ -79,8 +83,9 @@ impl Office {
             draft.payer = Payer { repeats_body, ..payer };
             last_body = body;
         }
+        let drafts = salts::salted(drafts, staged).await?;
         let command = || match staged {
-            Some(Staged { upload, len }) => Command::accept_upload(upload, len, drafts.clone()),
+            Some(Staged { upload, len, .. }) => Command::accept_upload(upload, len, drafts.clone()),
             None => self.outbox_room.accept(drafts.clone()),
         };
         let outcome = guard::accepting(self.take_room(command, room::amount_of(&drafts), provided, memory)).await?;

@@ -13,6 +13,7 @@ mod exposure;
 pub mod messages;
 mod old_files;
 pub mod room;
+pub mod salts;
 pub mod send;
 pub mod staging;
 pub mod tus;

@@ -260,6 +260,9 @@ pub struct Collection {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AuditEntry {
     pub id: String,
+    /// The id of the file that it is an earlier piece of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub piece_of: Option<String>,
     pub to: String,
     pub state: State,
     pub cursor: String,

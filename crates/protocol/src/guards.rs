@@ -116,6 +116,10 @@ impl Guards {
         self.twins.saw_missed_start.len()
     }
 
+    pub fn is_forgotten(&self, links: &Links) -> bool {
+        self.twins.is_forgotten(links)
+    }
+
     pub fn lacks_witnesses(&self, links: &Links) -> bool {
         self.twins.lacks_witnesses(links)
     }
@@ -194,6 +198,9 @@ impl Guards {
                 } else if last_start.is_some_and(|last| twins.past.is_borne_out_by(last)) {
                     twins.saw_own_start.insert(slot);
                 }
+                twins
+                    .saw_known_start
+                    .extend(last_start.filter(|last| twins.past.is_remembered_by(*last)).map(|_| slot));
                 twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into()));
             }
             Frame::Twin { nonce, proof } => {

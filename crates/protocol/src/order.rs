@@ -11,12 +11,14 @@ mod cursors;
 mod lineage;
 mod pager;
 mod past;
+mod replays;
 mod seq_bounds;
 
 pub(crate) use cursors::{Cursors, Due, Need, Release};
 pub(crate) use lineage::Lineage;
 pub(crate) use pager::{Pager, Untold};
 pub(crate) use past::Past;
+pub(crate) use replays::Replays;
 pub use seq_bounds::SeqBounds;
 
 use crate::{Incarnation, Stream};

@@ -2,7 +2,7 @@
 //!
 //! A reader skips the kinds that it does not know. A field that has its default is left out.
 
-use crate::{Error, Meta, Piece};
+use crate::{Commitment, Error, Meta, Piece, Salt};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU16;
 
@@ -29,6 +29,9 @@ const AUTHOR: u8 = 22;
 /// The one kind that may come again: its values are joined.
 const META: u8 = 23;
 const EXPANDED_LEN: u8 = 24;
+const SALT: u8 = 25;
+const LINK: u8 = 26;
+const COMMITMENT: u8 = 27;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -68,6 +71,12 @@ pub struct Envelope {
     /// The same in all that one start of an office accepts for one recipient. A thief of its key does not know it.
     pub password: Option<u64>,
     pub origin: Option<Origin>,
+    /// `None` for parcels, and for mail from before version 0.7.
+    pub salt: Option<Salt>,
+    /// It is neither stored nor sent. Each end [works it out](Self::commit) from the content.
+    pub commitment: Option<Commitment>,
+    /// The [digest](Self::digest) of the message before it in its queue. `None` if its sender had word of all those.
+    pub link: Option<u64>,
     /// The body is [compressed](crate::compress), and was this long.
     pub expanded_len: Option<u32>,
     pub part: Option<Part>,
@@ -136,11 +145,13 @@ impl Envelope {
             (STREAM, "stream", self.stream),
             (KEEP_FOR, "time to keep", self.keep_for_s),
             (PASSWORD, "password", self.password),
+            (LINK, "link", self.link),
         ];
         for (kind, name, number) in numbers {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
         }
         self.expanded_len.iter().for_each(|len| visit(EXPANDED_LEN, "length", &len.to_le_bytes()));
+        self.salt.iter().for_each(|salt| visit(SALT, "salt", salt));
         self.origin.iter().for_each(|origin| visit(ORIGIN, "origin", &to_varints(origin)));
         self.part.iter().for_each(|part| visit(PART, "part", &to_varints(part)));
         self.old_piece.iter().for_each(|piece| visit(OLD_PIECE, "piece", &to_varints(piece)));
@@ -164,6 +175,15 @@ impl Envelope {
         too_long.map_or(Ok(bytes), Err)
     }
 
+    /// For a reader that will not have the content.
+    pub fn encode_with_commitment(&self) -> Result<Vec<u8>, Error> {
+        let mut bytes = self.encode()?;
+        if let Some(value) = self.commitment.as_ref().map(to_varints) {
+            bytes.extend([COMMITMENT, value.len() as u8].into_iter().chain(value));
+        }
+        Ok(bytes)
+    }
+
     /// `None` if a field is cut short, malformed or given twice.
     pub fn decode(mut bytes: &[u8]) -> Option<Envelope> {
         let (mut envelope, mut seen, mut meta) = (Envelope::default(), 0u32, Vec::new());
@@ -183,6 +203,9 @@ impl Envelope {
                 (STREAM, _) => envelope.stream = Some(number()?),
                 (KEEP_FOR, _) => envelope.keep_for_s = Some(number()?),
                 (PASSWORD, _) => envelope.password = Some(number()?),
+                (SALT, _) => envelope.salt = Some(value.try_into().ok()?),
+                (LINK, _) => envelope.link = Some(number()?),
+                (COMMITMENT, _) => envelope.commitment = Some(postcard::from_bytes(value).ok()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
                 (UNDATED_AT, _) => envelope.undated_at_ms = Some(number()?),
                 (ORIGIN, _) => envelope.origin = Some(postcard::from_bytes(value).ok()?),

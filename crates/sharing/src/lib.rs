@@ -17,6 +17,7 @@
 //! ```
 
 mod codec;
+mod commitment;
 mod compression;
 mod envelope;
 mod error;
@@ -34,6 +35,7 @@ mod tag;
 mod threads;
 mod train;
 
+pub use commitment::{Commitment, Salt};
 pub use compression::{compress, expand, is_readable};
 pub use envelope::{Envelope, Origin, PARCELS, Part, Priority};
 pub use error::Error;

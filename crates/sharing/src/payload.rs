@@ -88,11 +88,12 @@ pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<Unpacked,
     if !intact && !is_planted(Bug::SkipTagsAndDigest) {
         return Err(Error::DigestMismatch);
     }
-    let envelope = Envelope::decode(&payload[HEADER_LEN..body_start]).ok_or(Error::MalformedEnvelope)?;
+    let mut envelope = Envelope::decode(&payload[HEADER_LEN..body_start]).ok_or(Error::MalformedEnvelope)?;
     check_len(&envelope, body_end - body_start)?;
     if !is_readable(&envelope, &payload[body_start..body_end]) {
         return Err(Error::MalformedEnvelope);
     }
+    envelope.commit(threads, &payload[body_start..body_end]);
     let signed = payload[HEADER_LEN..body_start].strip_prefix(&SIGNATURE).and_then(<[u8]>::split_first_chunk);
     let signed =
         signed.map(|(signature, fields)| (hash_of(threads, fields, &payload[body_start..body_end]), *signature));

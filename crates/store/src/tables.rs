@@ -23,7 +23,7 @@ use splitmesh_protocol::store::{
     Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, SealingKeys, Staged, Start, Tables, Upload, UploadId,
     Watermark,
 };
-use splitmesh_protocol::{MessageId, QueueId};
+use splitmesh_protocol::{MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
 use std::ops::{Range, RangeInclusive};
 
@@ -168,6 +168,7 @@ impl Tables for Commit<'_> {
             rejection: None,
             accepted: Some(self.now),
             times: Default::default(),
+            digest: draft.content.envelope.digest(message.id.seq),
         })?;
         let Some(retry) = draft.retry else { return Ok(()) };
         self.note_history_row(Table::Keys, &[message.order as i64]);
@@ -276,8 +277,9 @@ impl Tables for Commit<'_> {
         self.note_effect(message);
         let (channel, sent_at_ms) = (content.envelope.channel.clone(), content.envelope.sent_at_ms);
         let is_date_in_doubt = content.envelope.undated_at_ms.is_some();
+        let digest = content.envelope.digest(message.id.seq);
         let content = self.write_content(0, content)?;
-        self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, is_date_in_doubt, content })
+        self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, is_date_in_doubt, content, digest })
     }
 
     fn incoming(&mut self, id: MessageId) -> Result<Option<InboxRow>> {
@@ -299,6 +301,14 @@ impl Tables for Commit<'_> {
         self.note_effect(&row.message.id);
         self.freed.push(row.content.bytes());
         self.execute("DELETE FROM inbox WHERE ord = ?", [row.message.order]).map(drop)
+    }
+
+    fn sent_digest(&self, row: &OutboxRow) -> Option<u64> {
+        row.digest
+    }
+
+    fn received_digest(&self, row: &InboxRow) -> Option<u64> {
+        row.digest
     }
 
     fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>> {
@@ -356,6 +366,21 @@ impl Tables for Commit<'_> {
 
     fn put_reply_key(&mut self, peer: OfficeId, key: GivenKey) -> Result<()> {
         self.put_record(RecordKey::ReplyKey(peer), Some(Record::ReplyKey(peer, key)))
+    }
+
+    fn put_replays_until(&mut self, until: Time) -> Result<()> {
+        self.put_record(RecordKey::ReplaysUntil, Some(Record::ReplaysUntil(until)))
+    }
+
+    fn last_arrival(&mut self, to: OfficeId) -> Result<Option<Time>> {
+        let Some(Record::LastArrival(_, date)) = self.store.db.record(RecordKey::LastArrival(to))? else {
+            return Ok(None);
+        };
+        Ok(Some(date))
+    }
+
+    fn put_last_arrival(&mut self, to: OfficeId, date: Time) -> Result<()> {
+        self.put_record(RecordKey::LastArrival(to), Some(Record::LastArrival(to, date)))
     }
 
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {

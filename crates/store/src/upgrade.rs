@@ -21,7 +21,7 @@ use crate::{Error, Owner, Result};
 use serde::de::DeserializeOwned;
 
 pub const FIRST_ENCRYPTED: u32 = 3;
-/// Later formats have only added kinds of rows and of values.
+/// Later formats have only added kinds of rows and of values, and fields at the ends of rows.
 pub const FIRST_WITH_THESE_ROWS: u32 = 6;
 
 /// `once_readable` runs as soon as the rows are in this version's form, also if they were already.

@@ -1,4 +1,3 @@
-# Expected to fail: mail with a deadline of two hours reads
 """A laptop accepts mail with a deadline of two hours while it has no link, so no relay dates it. Its hardware clock
 then jumps three hours ahead during a short sleep.
 

@@ -118,6 +118,7 @@ impl Ledgers {
         let keyed_by = by_running_time.max(latest_date(totals, totals.running_time).min(Some(by_age)));
         Ok(Some(AuditEntry {
             id,
+            piece_of: row.file_id().map(|id| id.to_string()),
             to,
             state,
             cursor,

@@ -1,5 +1,6 @@
 //! A body that is too large for memory goes into the store a piece at a time. Only its acceptance makes it a message.
 
+use super::salts;
 use crate::Api;
 use crate::access::account_of;
 use crate::error::{Error, Result};
@@ -9,6 +10,7 @@ use crate::types::Code;
 use bytes::Bytes;
 use splitmesh_protocol::Time;
 use splitmesh_protocol::store::{Account, Amount, Command, Content, Draft, UploadId};
+use splitmesh_sharing::Salt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,9 +24,7 @@ const REQUESTS_LIFE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_secs(1);
 
 pub fn random_id() -> Result<UploadId> {
-    let mut random = [0; 16];
-    getrandom::fill(&mut random).map_err(|error| Error::new(Code::Internal, error.to_string()))?;
-    Ok(UploadId(u128::from_be_bytes(random) | 1 << 127))
+    Ok(UploadId(u128::from_be_bytes(salts::random()?) | 1 << 127))
 }
 
 /// The process that a request's upload ends with. It is the upper half of the id, where a random one has its top bit set.
@@ -169,17 +169,24 @@ pub struct Staging {
     api: Arc<Api>,
     id: UploadId,
     stored: u32,
+    salt: Option<Salt>,
 }
 
 impl Staging {
     pub async fn begin(api: &Arc<Api>, len: Option<u32>, drafts: &[Draft]) -> Result<Self> {
-        let this = Self { api: api.clone(), id: Process::this(api).mark(random_id()?), stored: 0 };
+        let this = Self {
+            api: api.clone(),
+            id: Process::this(api).mark(random_id()?),
+            stored: 0,
+            salt: Some(salts::random()?),
+        };
         begin(api, this.id, len, drafts, false, REQUESTS_LIFE, Bytes::new()).await.map(|()| this)
     }
 
     /// Only the last piece may be short.
     pub async fn append(&mut self, piece: Content, memory: OwnedSemaphorePermit) -> Result<()> {
         let len = piece.own_len() as u32;
+        let piece = salts::salted_piece(piece, self.salt).await?;
         stage(&self.api, self.id, self.stored, piece, memory).await.map(|()| self.stored += len)
     }
 
@@ -195,7 +202,7 @@ impl Staging {
     }
 
     pub fn staged(&self) -> Staged {
-        Staged { upload: self.id, len: self.stored }
+        Staged { upload: self.id, len: self.stored, salt: self.salt }
     }
 }
 

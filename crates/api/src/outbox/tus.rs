@@ -1,5 +1,6 @@
 //! `/v1/uploads`: a send that can be resumed, by tus 1.0 with its extensions creation, expiration and termination.
 
+use super::salts;
 use super::send::{self, Addressed, Fingerprint, META_PREFIX, Options};
 use super::staging::{self, PIECE};
 use crate::access::{Access, guard};
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{self as store, Command, Content, Draft, Successor, Upload, UploadId};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Piece, expand};
+use splitmesh_sharing::{Piece, Salt, expand};
 use splitmesh_store::{ResumableHasher, staged_name};
 use std::ops::Range;
 use std::sync::Arc;
@@ -63,6 +64,8 @@ struct Label {
     key: Option<Vec<u8>>,
     /// For a repeat, in place of its bytes.
     compared: Option<ResumableHasher>,
+    #[serde(deserialize_with = "store::added::or_default")]
+    salt: Option<Salt>,
 }
 
 impl Label {
@@ -113,7 +116,14 @@ async fn create(api: App, access: Access, headers: HeaderMap) -> Result<Response
     let Addressed { blank, key, .. } = Addressed::by(&api, &access, options, &headers).await?;
     let is_repeat = send::first_use(&api, key.as_deref()).await?.is_some();
     let compared = key.as_deref().filter(|_| is_repeat).map(ResumableHasher::new);
-    let label = Label { metadata, meta: blank.content.envelope.meta.clone(), to: blank.to, key, compared };
+    let label = Label {
+        metadata,
+        meta: blank.content.envelope.meta.clone(),
+        to: blank.to,
+        key,
+        compared,
+        salt: Some(salts::random()?),
+    };
     let id = staging::random_id()?;
     let drafts = [blank];
     let begin = || staging::begin(&api, id, Some(len), &drafts, is_repeat, LIFE, label.encode());
@@ -263,7 +273,8 @@ async fn advance(
 
 /// Gives the offset at which the body has ended.
 async fn take_in(api: &Api, id: UploadId, rest: Range<u32>, mut body: Stretches) -> Result<u32> {
-    let (mut at, compress) = (rest.start, options(&label(api, id).await?.metadata)?.compress);
+    let Label { metadata, salt, .. } = label(api, id).await?;
+    let (mut at, compress) = (rest.start, options(&metadata)?.compress);
     while !body.has_ended()? {
         let (number, begun) = (at / PIECE as u32, at as usize % PIECE);
         let (more, memory) = body.next(&api.uploads, PIECE - begun, begun).await?;
@@ -277,7 +288,7 @@ async fn take_in(api: &Api, id: UploadId, rest: Range<u32>, mut body: Stretches)
         let end = number * PIECE as u32 + piece.len() as u32;
         let is_whole = piece.len() == PIECE || end == rest.end;
         let piece = send::compressed_if(compress && is_whole, Content::of_bytes(piece)).await?;
-        staging::stage(api, id, at, piece, memory).await?;
+        staging::stage(api, id, at, salts::salted_piece(piece, salt).await?, memory).await?;
         at = end;
     }
     Ok(at)
@@ -296,7 +307,7 @@ async fn compare(api: &Api, id: UploadId, at: u32, body: Stretches) -> Result<u3
 }
 
 async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<MessageId> {
-    let Label { metadata, meta, to, key, compared } = label(api, id).await?;
+    let Label { metadata, meta, to, key, compared, salt } = label(api, id).await?;
     let options = Options { meta, ..options(&metadata)? };
     let (name, mut fingerprint) = (options.to.clone().unwrap_or_default(), Fingerprint::under(key.as_deref()));
     for number in (0..len.div_ceil(PIECE as u32)).filter(|_| key.is_some() && compared.is_none()) {
@@ -310,7 +321,7 @@ async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<Me
     let of_body = compared.map(ResumableHasher::finish).or(fingerprint.finish());
     let draft = Addressed { compress: options.compress, blank: send::blank_draft_for(to, access, options)?, name, key }
         .draft(of_body);
-    Ok(send::admit(api, vec![draft], Some(Staged { upload: id, len }), ()).await?[0].id())
+    Ok(send::admit(api, vec![draft], Some(Staged { upload: id, len, salt }), ()).await?[0].id())
 }
 
 async fn terminate(api: App, access: Access, Named(name): Named<String>) -> Result<Response> {

@@ -31,9 +31,14 @@ impl Request {
         body
     }
 
+    fn salted(&self, mut content: Content) -> Content {
+        content.salt_with(Some(u128::from(self.seed).to_le_bytes()));
+        content
+    }
+
     /// Its row is its idempotency key.
     pub fn draft(&self, row: usize) -> Draft {
-        let content = Content { envelope: self.envelope(), body: self.body().into() };
+        let content = self.salted(Content { envelope: self.envelope(), body: self.body().into() });
         let retry = RetryKey { key: (row as u128).to_le_bytes(), fingerprint: u128::from(self.seed).to_le_bytes() };
         Draft { to: self.to, content, deadline: self.deadline, retry: Some(retry), payer: Default::default() }
     }
@@ -57,7 +62,11 @@ impl Request {
             life: Duration::from_secs(3600),
             label: Content::of_bytes(Vec::new()),
         };
-        let stage = |(stored, piece)| Command::Stage { id, stored, piece: Content::of_bytes(body.slice_ref(piece)) };
+        let stage = |(stored, piece)| Command::Stage {
+            id,
+            stored,
+            piece: self.salted(Content::of_bytes(body.slice_ref(piece))),
+        };
         let pieces = (0..).step_by(Piece::LEN as usize).zip(body.chunks(Piece::LEN as usize)).map(stage);
         [begin].into_iter().chain(pieces).chain([Command::accept_upload(id, len, vec![draft])]).collect()
     }
@@ -71,6 +80,9 @@ impl Request {
             undated_at_ms: None,
             password: None,
             origin: None,
+            salt: None,
+            commitment: None,
+            link: None,
             piece: None,
             expanded_len: None,
             ..content.envelope.clone()

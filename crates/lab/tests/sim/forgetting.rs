@@ -112,6 +112,19 @@ fn a_message_that_is_never_collected_does_not_stop_new_channels() {
     assert_all_delivered(&mut sim, minutes(20));
 }
 
+/// Expected to fail: a cursor with uncollected mail stays in memory, and those are limited.
+#[test]
+#[should_panic(expected = "new channels wait")]
+fn uncollected_mail_in_many_channels_stops_no_new_one() {
+    let mut sim = recipient_away(4, 24);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    send_on(&mut sim, 0..30);
+    sim.run_for(minutes(5));
+    assert!(sim.readings().len() >= 24);
+    assert_eq!(sim.readings().len(), 30, "new channels wait");
+}
+
 /// What a restored sender says of three messages that waited in its backup. With `cancels`, the second never arrived.
 fn fates_of_forgotten_mail(cancels: bool) -> Vec<Option<Progress>> {
     let mut sim = recipient_away(4, 64);
@@ -147,9 +160,7 @@ fn forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived() {
     assert!(matches!(fates[1], Some(Progress::Failed { maybe_delivered: true, .. })), "{fates:?}");
 }
 
-/// Expected to fail: the recipient keeps only a count.
 #[test]
-#[should_panic(expected = "collected mail is in doubt")]
 fn forgotten_mail_reads_collected_beside_some_that_never_arrived() {
     assert_eq!(fates_of_forgotten_mail(true)[0], Some(Progress::Collected), "collected mail is in doubt");
 }

@@ -477,9 +477,7 @@ fn mail_that_a_mailbox_takes_after_its_recipients_power_cut_is_not_marked() {
     assert_no_breach(&mut sim);
 }
 
-/// Expected to fail: the mark rests on the mailbox's word.
 #[test]
-#[should_panic(expected = "it comes again with no mark")]
 fn a_replay_after_a_rollback_that_no_relay_remembers_is_marked() {
     let mut sim = recipient_away(&workload());
     act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
@@ -494,10 +492,21 @@ fn a_replay_after_a_rollback_that_no_relay_remembers_is_marked() {
     }
     act(&mut sim, [Action::Restore { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
     sim.run_for(minutes(2));
+    // The relays bear this start out, and the doubt must outlast it.
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Start(office(RECIPIENT))]);
+    sim.run_for(minutes(2));
     sim.replay_parcel(MAILBOX, Some(0));
     sim.run_for(minutes(2));
     let shown = ["shown again, and marked", "replayed unmarked to a folder that was copied back"];
     let [marked, unmarked] = shown.map(|how| count_of(&sim, how));
     assert_eq!(marked + unmarked, 1);
     assert_eq!(unmarked, 0, "it comes again with no mark");
+
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Start(office(SENDER))]);
+    sim.run_for(minutes(2));
+    let later = sim.send(SENDER, RECIPIENT, 1_000);
+    await_held(&mut sim, &[later]);
+    shift(&mut sim, RECIPIENT, minutes(1));
+    let marks: Vec<_> = sim.record().received.iter().map(|reading| reading.redelivered).collect();
+    assert_eq!(marks, [false, true, false]);
 }

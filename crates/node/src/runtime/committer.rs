@@ -146,7 +146,7 @@ impl Committer {
     fn can_linger(&self, command: &Command) -> bool {
         match command {
             // The office must hear of what a parcel's settling does.
-            Command::Settle { queue, verdict: Verdict::Delivered | Verdict::Collected, .. } => {
+            Command::Settle { queue, verdict: Verdict::Collected, .. } | Command::SettleArrived { queue, .. } => {
                 !queue.stream.is_of_parcels() && !self.signals.is_watching(*queue)
             }
             command => matches!(command, Command::SetClock { .. }),

@@ -284,12 +284,14 @@ impl Conversation {
                 self.note_sign_of_peer();
                 self.receiver.take_over_receipt(cx, owed.clone());
             }
+            Change::Impersonated(_) => cx.warn_about_peer(crate::Warning::Impersonated),
             Change::Rejected(row, words) => self.on_rejected(row, words),
             Change::Damaged(row) => self.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } => {}
             Change::Deadlines(_)
             | Change::Stamped(..)
             | Change::Fetching
+            | Change::ParcelsInDoubt(_)
             | Change::SealingKeys(_)
             | Change::FileLacks(..) => {}
             Change::Leased(..)

@@ -46,6 +46,8 @@ pub(super) struct Twins {
     pub saw_missed_start: BTreeSet<Slot>,
     /// The relays whose word shows that the store lacks nothing.
     pub saw_own_start: BTreeSet<Slot>,
+    /// Those that at least remember it.
+    pub saw_known_start: BTreeSet<Slot>,
     pub news: News,
     pub hearing: Option<Hearing>,
     role: Role,
@@ -73,6 +75,7 @@ impl Twins {
             is_start_stored: false,
             saw_missed_start: BTreeSet::new(),
             saw_own_start: BTreeSet::new(),
+            saw_known_start: BTreeSet::new(),
             news: News::default(),
             hearing: None,
             role: Role::Asking(Inquiry::default()),
@@ -153,6 +156,10 @@ impl Twins {
     /// Too few relays have yet said that they saw no start which the store lacks.
     pub fn lacks_witnesses(&self, links: &Links) -> bool {
         !self.past.is_empty() && self.saw_own_start.len() <= links.jammers()
+    }
+
+    pub fn is_forgotten(&self, links: &Links) -> bool {
+        !self.past.is_empty() && self.saw_known_start.len() <= links.jammers()
     }
 
     pub fn is_standing_down(&self) -> bool {
@@ -289,7 +296,8 @@ impl Twins {
 
     /// `has_linked` says that the office has most of the links that it will get. Returns when to be called again.
     pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng, has_linked: bool) -> Time {
-        let awaits_witnesses = self.past.ended_cleanly() && self.lacks_witnesses(links);
+        let awaits_witnesses = self.past.ended_cleanly() && self.lacks_witnesses(links)
+            || self.is_forgotten(links) && !self.saw_known_start.is_empty();
         match &mut self.role {
             Role::Serving { .. } => return self.tell_of_deliveries(now, links),
             Role::Asking(inquiry) => {

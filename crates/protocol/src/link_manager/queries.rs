@@ -72,6 +72,11 @@ impl LinkManager {
         self.serves() && self.lacks_witnesses()
     }
 
+    /// Too few even remembered one of its starts.
+    pub fn is_forgotten(&self) -> bool {
+        self.serves() && self.guards.is_forgotten(&self.links)
+    }
+
     pub fn lacks_witnesses(&self) -> bool {
         self.guards.lacks_witnesses(&self.links)
     }

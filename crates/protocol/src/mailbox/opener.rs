@@ -128,7 +128,10 @@ impl Opener {
                 let is_unvouched =
                     header.needs_vouching.and(header.knew).is_some_and(|it| !cx.lineage.accounts_for(it));
                 let may_be_lost_to_both = header.may_have_gone_back.is_some() && cx.lineage.has_gap_since(header.knew);
-                release(cx, cursors, &mail, seq, in_doubt || mail.in_doubt || is_unvouched || may_be_lost_to_both)
+                let sent_at = mail.content.envelope.sent_at_ms.map(Time::from_millis);
+                let may_be_replayed = mail.in_doubt
+                    || cx.lineage.replays.may_include(header.sealed_at_s.map(Time::from_secs).or(sent_at));
+                release(cx, cursors, &mail, seq, in_doubt || may_be_replayed || is_unvouched || may_be_lost_to_both)
             }
             Item::Inquiry if header.reopens.and(header.predecessor).is_some_and(can_reopen) => Outcome::Refused,
             Item::Inquiry if cursors.has_predecessor(header) && !cursors.has_damage_in(header.stream) => Outcome::Noted,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! address | kind | hash of the addressee's key: u64 LE | (keeping | labels)? | (hash of the sealing key | capsule)? | encrypted(content | zeros | their count: u16 LE | signature) | tag
-//! address | 3 | encrypted(receipt | signature) | tag
+//! address | 12 | hash of the addressee's key | encrypted(receipt | signature) | tag
 //! ```
 
 use super::{Keyring, RejectionNote};
@@ -23,13 +23,15 @@ use splitmesh_sharing::{
 
 /// As 0.5 and 0.6 sealed it, with no hash of a key.
 const UNPADDED_MAIL: u8 = 2;
-const RECEIPT: u8 = 3;
+/// Likewise. It can hold the words of rejections.
+const EARLIER_RECEIPT: u8 = 3;
 const MAIL: u8 = 4;
 /// A [`RejectionNote`]: with no [`WordsKey`], and with each kind of one.
 const REJECTIONS: u8 = 5;
 const REJECTIONS_FOR_PUBLIC_KEY: u8 = 6;
 const REJECTIONS_FOR_REPLY_KEY: u8 = 7;
 const TOMBSTONE: u8 = 8;
+const RECEIPT: u8 = 12;
 /// With all that seals it, a note of this length still looks like any short message.
 const NOTE_PADDING: usize = 2048;
 const KEY_HASH_LEN: usize = size_of::<u64>();
@@ -118,6 +120,9 @@ pub struct SealedHeader {
     /// It is to keep those that the tombstone will precede.
     #[n(24)]
     pub keeps_unsent: Option<bool>,
+    /// In network time.
+    #[n(25)]
+    pub sealed_at_s: Option<u64>,
     #[n(30)]
     pub keeping: Option<Keeping>,
     /// For one that is kept longer than those before it may be.
@@ -224,7 +229,6 @@ pub(crate) struct Addressee {
     key_hash: Option<u64>,
     /// Only of a message or an inquiry. A tombstone erases mail whatever it is sealed to.
     sealing_key: Option<u64>,
-    is_of_mail: bool,
 }
 
 impl Addressee {
@@ -232,13 +236,13 @@ impl Addressee {
         let (kind, rest) = parcel.get(ADDRESS_LEN..)?.split_first()?;
         let key_hash = rest.first_chunk().filter(|_| *kind >= MAIL).map(|hash| u64::from_le_bytes(*hash));
         let sealing_key = sealing_key_of(parcel).filter(|_| *kind == MAIL);
-        Some(Self { office: Address::of(parcel)?.to, key_hash, sealing_key, is_of_mail: Address::is_of_mail(parcel) })
+        Some(Self { office: Address::of(parcel)?.to, key_hash, sealing_key })
     }
 
-    /// Its key is known to be revoked or replaced. Mail that names no key may be for any that the office has had.
+    /// Its key is known to be revoked or replaced. A parcel that names no key may be for any that the office has had.
     pub fn has_ended(self, roster: &Roster) -> bool {
         let Some(office) = roster.office(self.office) else { return false };
-        let may_be_former = self.is_of_mail && !office.former_keys.is_empty();
+        let may_be_former = !office.former_keys.is_empty();
         let is_other = |key| self.key_hash.map_or(may_be_former, |hash| hash != Era::key_hash(key));
         Keys::in_force(roster, self.office).is_none_or(is_other) || self.has_retired_its_key(roster)
     }
@@ -431,7 +435,7 @@ impl PairSecret {
     }
 
     pub fn seal_receipt(&self, author: &Author, receipt: &Receipt) -> Bytes {
-        let mut parcel = author.address.begin(RECEIPT);
+        let mut parcel = self.head(author, RECEIPT, &[]);
         let (key, start) = (self.key(&parcel, &[]), parcel.len());
         cbor::append(receipt, &mut parcel);
         parcel.extend(author.sign_parcel(blake3::hash(&parcel).into()));
@@ -474,7 +478,7 @@ impl PairSecret {
         let capsule_at = labels_end + sealing_key.map_or(0, |_| KEY_HASH_LEN);
         let (head, sealed) = parcel.split_at_checked(capsule_at + usize::from(has_capsule) * CAPSULE_LEN)?;
         let secret: &[u8] = match kind {
-            RECEIPT => &[],
+            RECEIPT | EARLIER_RECEIPT => &[],
             REJECTIONS => &[0; 32],
             REJECTIONS_FOR_REPLY_KEY => &ReplyKey::new(identity, self.theirs).secret,
             _ if has_capsule => &own.find(sealing_key)?.decapsulate(head.last_chunk()?),
@@ -485,7 +489,7 @@ impl PairSecret {
             UNPADDED_MAIL => read_mail(plain),
             MAIL | TOMBSTONE => read_mail(unpad(plain)?),
             _ if plain.len() > crate::MAX_FRAME => None,
-            RECEIPT => {
+            RECEIPT | EARLIER_RECEIPT => {
                 let mut receipt: Receipt = minicbor::decode(&plain).ok()?;
                 let note = RejectionNote::split_from(&mut receipt, &plain);
                 (receipt.queues.len().max(receipt.refused.len()) <= Control::MAX_QUEUES)
@@ -508,11 +512,36 @@ impl PairSecret {
 fn read_mail(plain: Bytes) -> Option<Opened> {
     let mut decoder = Decoder::new(&plain[..plain.len().min(crate::MAX_FRAME)]);
     let (header, envelope): (SealedHeader, &ByteSlice) = decoder.decode().ok()?;
-    let content = Content { envelope: Envelope::decode(envelope)?, body: plain.slice(decoder.position()..) };
+    let mut content = Content { envelope: Envelope::decode(envelope)?, body: plain.slice(decoder.position()..) };
+    content.salt_with(content.envelope.salt);
     let is_in_stream = !matches!(header.item, Item::Message { .. }) || Stream::of(&content.envelope) == header.stream;
     let is_within_limits = header.follows.len() <= SealedHeader::MAX_FOLLOWS
         && header.asks.len() <= SealedHeader::most_asks(header.item)
         && content.body.len() <= MAX_BODY
         && is_readable(&content.envelope, &content.body);
     (is_in_stream && is_within_limits && !header.stream.is_of_parcels()).then_some(Opened::Mail(header, content))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use splitmesh_roster::founding::{Blueprint, Founded, Keys};
+
+    #[test]
+    fn no_receipt_leaves_for_a_replaced_key() {
+        let mut net = Founded::new(&Blueprint::uniform(12, 120, 2), Keys::Seeded(1)).unwrap();
+        let (address, network) = (Address { from: OfficeId(0), to: OfficeId(1) }, net.roster.network());
+        let author = Author { identity: net.offices[0].clone(), network, address };
+        let store = StoreId::in_roster(&net.roster, address.from).unwrap();
+        let seal = |roster: &Roster| {
+            let secret = PairSecret { secret: [0; 32], network, theirs: roster.office(address.to).unwrap().key };
+            secret.seal_receipt(&author, &Receipt { store, queues: Vec::new(), refused: Vec::new(), vouches: None })
+        };
+        let has_ended = |parcel: &Bytes, roster: &Roster| Addressee::of(parcel).unwrap().has_ended(roster);
+        let (of_0_6, old) = (address.begin(EARLIER_RECEIPT).into(), seal(&net.roster));
+        assert_eq!([&of_0_6, &old].map(|parcel| has_ended(parcel, &net.roster)), [false; 2]);
+        net.succeed(address.to).unwrap();
+        let new = seal(&net.roster);
+        assert_eq!([&of_0_6, &old, &new].map(|parcel| has_ended(parcel, &net.roster)), [true, true, false]);
+    }
 }

@@ -3,10 +3,11 @@
 //! Every clock that it goes by can only be behind: running time, and network time as it was last heard, which leaves
 //! out any sleep since. Every date of an acceptance can only be late.
 
+use super::sleeps::Sleeps;
 use super::stamps::Stamps;
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
-use crate::store::{CheckedDates, ClockOffset, Command, Dating, Deadline, Header, Outgoing};
+use crate::store::{CheckedDates, ClockOffset, Command, Dating, Deadline, Header, Outgoing, Stamp};
 use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
@@ -17,6 +18,7 @@ pub(super) struct Deadlines {
     heard_offset: Option<Time>,
     /// The sleep that `offset` leaves out.
     slept: Time,
+    sleeps: Sleeps,
     /// See [`Start::first_offset`](crate::store::Start::first_offset). The first offer does not wait for the store's.
     pub first_offset: Option<ClockOffset>,
     has_accepted: bool,
@@ -69,6 +71,7 @@ impl Deadlines {
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
             heard_offset: None,
             slept: Time::ZERO,
+            sleeps: Sleeps::default(),
             first_offset: None,
             has_accepted: false,
             dating: Dating::default(),
@@ -138,6 +141,9 @@ impl Deadlines {
         }
         self.stamps.drop_inquiry();
         // The members' running time has no sleep in it.
+        if let Some(up_to) = self.stamps.last_unstamped().filter(|_| !is_member) {
+            self.sleeps.leave_out(sleep, up_to, self.heard_offset, events);
+        }
         if let Some((offset, _)) = self.offset.filter(|_| !is_member) {
             self.offset = Some((offset.saturating_sub(sleep), false));
             events.apply(Command::DoubtClock(sleep));
@@ -149,7 +155,7 @@ impl Deadlines {
         let latest = links.latest_network_time(now);
         self.lacks_time = latest.is_none();
         let may_have_passed = |at| latest.is_none_or(|latest| at <= latest && links.time_may_be_behind());
-        let awaits_relays = self.network.is_some_and(may_have_passed);
+        let awaits_relays = self.network.is_some_and(may_have_passed) || !self.sleeps.total().is_zero();
         let awaits_store = self.is_expiring || self.due() <= self.store_time(now);
         self.is_in_doubt = awaits_relays || self.is_in_doubt && awaits_store;
         if !awaits_relays || !links.is_usable() {
@@ -182,6 +188,11 @@ impl Deadlines {
         self.is_catching_up &= self.due() <= self.store_time(now);
     }
 
+    /// It is final, so it waits until each sleep has been counted.
+    fn stamp(&self) -> Option<Stamp> {
+        self.stamps.found().filter(|_| self.sleeps.total().is_zero())
+    }
+
     /// In running time.
     fn due(&self) -> Time {
         let network = self.network.zip(self.offset).map(|(at, (offset, _))| at.saturating_sub(offset));
@@ -198,9 +209,13 @@ impl Deadlines {
     ) -> Time {
         let now = self.store_time(own_now);
         let ask_at = self.stamps.advance(own_now, now, links, tuning);
-        let is_due = |it: &Self| !it.is_expiring && (it.due() <= now || it.stamps.found().is_some());
+        let is_due = |it: &Self| !it.is_expiring && (it.due() <= now || it.stamp().is_some());
         if let Some(network_time) = links.network_time(own_now) {
             let offset = network_time.saturating_sub(now);
+            if !self.sleeps.total().is_zero() {
+                self.sleeps.count(offset, events);
+                (self.running, self.is_in_doubt) = (Some(Time::ZERO), true);
+            }
             let is_true = |(stored, is_fresh): (Time, bool)| is_fresh && stored.abs_diff(offset) < tuning.clock_step;
             let has_stepped = !self.offset.is_some_and(is_true);
             if self.has_accepted && self.offset.is_none_or(|(_, is_fresh)| !is_fresh) {
@@ -219,7 +234,7 @@ impl Deadlines {
         let ask_at = ask_at.min(self.review_doubt(own_now, links, tuning));
         if is_due(self) {
             let revoked = links.roster().offices().filter(|(_, office)| office.revoked).map(|(id, _)| id).collect();
-            events.apply(Command::Expire { revoked, stamp: self.stamps.found() });
+            events.apply(Command::Expire { revoked, stamp: self.stamp() });
             (self.running, self.network, self.is_expiring) = (None, None, true);
         }
         ask_at.min(if self.is_expiring { Time::MAX } else { own_now.saturating_add(self.due().saturating_sub(now)) })

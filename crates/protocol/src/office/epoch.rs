@@ -109,6 +109,10 @@ impl Claims {
         self.has_missed_a_start
     }
 
+    pub fn keeps_its_store(&self) -> bool {
+        self.stays.is_some() || self.epoch_state.is_held() && !self.has_claimed
+    }
+
     fn is_outdated(&self) -> bool {
         self.is_outgrown || self.is_lone_member && self.has_missed_a_start
     }

@@ -54,7 +54,10 @@ impl Office {
                 return self.tell_of_keyed(order, by, keyings);
             }
             Change::Refused(refusal) => return self.on_refusal(&refusal),
-            Change::Leased(..) => return,
+            Change::ParcelsInDoubt(until) if self.member.is_some() => {
+                return self.lineage.replays.on_stored(Some(until));
+            }
+            Change::Leased(..) | Change::ParcelsInDoubt(_) => return,
             Change::FileLacks(sender, _) if self.owned.holds(sender) => return,
             Change::FileLacks(_, bytes) => return self.agenda.on_lack_elsewhere(bytes),
             Change::SealingKeys(keys) => return self.mailroom.adopt_keys(&self.identity, keys),
@@ -70,7 +73,7 @@ impl Office {
                 self.make_room_for_a_key();
                 queue.peer
             }
-            Change::NoRoomToDeposit(peer, _) | Change::ReceiptOwed(peer, _) => peer,
+            Change::NoRoomToDeposit(peer, _) | Change::ReceiptOwed(peer, _) | Change::Impersonated(peer) => peer,
             Change::Collected(row) => {
                 self.mailroom.note_news(now);
                 row.id.from

@@ -23,6 +23,7 @@ impl Office {
         self.mailroom.adopt_keys(&self.identity, std::mem::take(&mut stored.sealing_keys));
         self.deadlines.look_again(&stored.header);
         self.claims.on_stored_start(stored.header.start, &mut self.lineage);
+        self.lineage.replays.on_stored(stored.replays_until);
         self.claims.adopt(stored.header.epoch_state, &mut self.lineage);
 
         for carrier in self.conversations.peers_where(|_, it| it.awaits_parcel_word()) {

@@ -37,6 +37,9 @@ impl Office {
         self.tend_sealing_keys();
         self.keep_profile_true();
         self.ask_for_notes();
+        // A claim voids what is sealed.
+        let is_forgotten = self.links.is_forgotten() && self.claims.keeps_its_store();
+        self.lineage.replays.advance(is_forgotten, self.links.network_time(now));
         self.deadlines.leave_out_sleep(self.links.time_slept(), !is_plain, &mut self.events);
         let deadline = if self.owned.is_empty() {
             Time::MAX
@@ -48,6 +51,9 @@ impl Office {
                     self.agenda.take_lack_to_tell(now, self.tuning.office.idle_file_patience / 60)
             {
                 self.events.apply(Command::TellOfLack(sender, bytes));
+            }
+            if let Some(until) = self.lineage.replays.take_unstored() {
+                self.events.apply(Command::DoubtParcelsUntil(until));
             }
             if let Some(key_return) = self.lineage.take_key_return() {
                 self.events.apply(Command::SetKeyReturn(key_return));

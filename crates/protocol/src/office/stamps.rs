@@ -50,6 +50,10 @@ impl Stamps {
         self.wanted > self.stamped
     }
 
+    pub fn last_unstamped(&self) -> Option<u64> {
+        (self.accepted > self.stamped).then_some(self.accepted)
+    }
+
     pub fn stamped_up_to(&self) -> u64 {
         self.stamped
     }

@@ -143,6 +143,7 @@ impl Office {
 
     pub(super) fn restore(&mut self, mut stored: Stored) {
         self.lineage.note_old_streams(&stored);
+        stored.date_waits();
         stored.contacts.into_iter().for_each(|(peer, contact)| self.wake(peer, |it, _| it.restore_contact(contact)));
         stored.outbox.into_iter().for_each(|(id, rows)| self.wake(id.peer, |it, _| it.restore_queue(id, rows)));
         stored.cursors.sort_by_key(|(_, cursor)| cursor.rank);

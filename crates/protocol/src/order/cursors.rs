@@ -47,6 +47,8 @@ pub(crate) struct Cursors {
     /// Each channel's queue with the highest rank, sorted by [`Stream::by_name`].
     latest: Vec<(Stream, QueueKey)>,
     watermark: Option<Box<Watermark>>,
+    /// The numbers of that mail, since the watermark was last stored.
+    newly_collected: Option<Box<(Incarnation, Ranges)>>,
     /// The queues of the last offer, sorted. They are never forgotten.
     offered: Box<[QueueKey]>,
     /// Only while the table may fill.
@@ -112,6 +114,7 @@ impl Cursors {
             collected: BTreeMap::new(),
             origins: BTreeMap::new(),
             horizon: Vec::new(),
+            collected_seqs: BTreeMap::new(),
         };
         self.watermark.as_deref().unwrap_or(&NONE)
     }
@@ -219,6 +222,7 @@ impl Cursors {
                 queue.cursor.lose(message.position);
             }
         });
+        self.note_collected(message);
         let key = (message.stream, message.id.incarnation);
         self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.counted_len())));
     }

@@ -1,5 +1,6 @@
 //! The incarnations that an office's store has been through, and what it can prove about one that is not among them.
 
+use super::Replays;
 use crate::ids::short_hash;
 use crate::store::{Era, KeyReturn, Start, Stored};
 use crate::wire::Latest;
@@ -19,6 +20,7 @@ pub(crate) struct Lineage {
     pub store: Option<StoreId>,
     /// The relays have shown that no other store has taken its place.
     pub is_current: bool,
+    pub replays: Replays,
     ended: BTreeMap<Incarnation, Start>,
     /// Their hashes, oldest first. One that has been brought back is among them.
     former_keys: Vec<u64>,
@@ -38,6 +40,7 @@ impl Lineage {
             highest_epoch: None,
             store: None,
             is_current: false,
+            replays: Replays::new(stored.replays_until),
             ended,
             former_keys: Vec::new(),
             key_return: stored.key_return,
@@ -102,6 +105,12 @@ impl Lineage {
     pub fn has_lost_or_gap_since(&self, incarnation: Incarnation) -> bool {
         let start = self.ended.get(&incarnation);
         start.is_some_and(|start| self.living.era != start.era || self.was_unwitnessed_after(start.number))
+    }
+
+    /// Whether `incarnation` may have accepted mail of which this store has no row.
+    pub fn may_lack_mail_of(&self, incarnation: Incarnation) -> bool {
+        !self.accounts_for(incarnation)
+            && (!self.is_current || self.store.is_none() || self.has_lost_or_gap_since(incarnation))
     }
 
     /// Whether a run, or the end of one, may have been undone unnoticed since `incarnation` began, or ever. Every crash

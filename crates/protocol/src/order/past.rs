@@ -71,6 +71,12 @@ impl Past {
             || end.is_some_and(|end| end.stopped_cleanly || end.was_quiet && has_all_news(end))
     }
 
+    /// Less than that: the relay knows of no run, and of no delivery, that the store lacks.
+    pub fn is_remembered_by(&self, served: StartRank) -> bool {
+        let is_named = |end: &End| served.incarnation.map_or(served.number == end.number, |it| it == end.incarnation);
+        self.is_borne_out_by(served) || served.received.1 <= self.received && self.ends.iter().any(is_named)
+    }
+
     /// Whether the store lacks that start, or some of what it did. A later epoch has already made up for that.
     pub fn lacks(&self, served: StartRank) -> bool {
         let Some(end) = self.ends.iter().find(|end| end.number == served.number) else { return false };

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{Incarnation, MessageId, QueueId, Stream};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Priority;
+use splitmesh_sharing::{Envelope, Priority};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -260,6 +260,7 @@ fn take_numbers(backlog: &mut Backlog, living: Incarnation, stream: Stream) -> (
     let (seq, positions) = (numbering.next_seq, &mut numbering.next_positions);
     if positions.len() > MAX_CHANNELS && !positions.contains_key(&stream) {
         positions.retain(|stream, _| backlog.has_stream(*stream));
+        numbering.last_digests.retain(|stream, _| backlog.has_stream(*stream));
     }
     // No position is above its message's number, so a stream that has been forgotten can safely go on from there.
     let position = positions.get(&stream).copied().unwrap_or(seq);
@@ -323,5 +324,13 @@ pub fn number<T: Tables>(
     envelope.undated_at_ms = (network_time.is_none() && start.is_some()).then_some(context.now.as_millis() as u64);
     envelope.stream = stream.number_for(envelope);
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
+    link(tables.backlog(draft.to), &message, envelope);
     (message, draft)
+}
+
+fn link(backlog: &mut Backlog, message: &Outgoing, envelope: &mut Envelope) {
+    let awaits_word = backlog.queues.get(&(message.stream, message.id.incarnation)).is_some_and(|it| it.others > 0);
+    let last_digests = &mut backlog.numbering.last_digests;
+    envelope.link = last_digests.get(&message.stream).copied().filter(|_| awaits_word);
+    last_digests.extend(envelope.digest(message.id.seq).map(|digest| (message.stream, digest)));
 }

@@ -39,6 +39,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
                 life,
                 expires_at: context.now,
                 accepted: None,
+                hashes: Default::default(),
             };
             return uploads::begin(tables, context, id, upload, label);
         }
@@ -56,6 +57,10 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Settle { queue, positions, verdict } => {
             return outbox::settle(tables, context, *queue, positions, *verdict);
         }
+        &Command::SettleArrived { queue, ref positions, collected_from, ref evidence } => {
+            outbox::note_arrival(tables, context, queue.peer)?;
+            return outbox::settle_arrived(tables, queue, positions, collected_from, evidence);
+        }
         Command::Key { keyings, exposure } => return outbox::key(tables, keyings, exposure),
         Command::Deposit(peer, parcels) => return parcels::deposit(tables, context, *peer, parcels),
         Command::Recall(queue, positions) => return parcels::recall(tables, context, *queue, positions),
@@ -70,6 +75,9 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::SetSealingKeys(keys) => return super::sealing_keys::set(tables, keys),
         &Command::TellOfLack(sender, bytes) => return Ok(vec![Change::FileLacks(sender, bytes)]),
         Command::TellOfFetching => return Ok(vec![Change::Fetching]),
+        &Command::DoubtParcelsUntil(until) => {
+            return tables.put_replays_until(until).map(|()| vec![Change::ParcelsInDoubt(until)]);
+        }
         Command::Collect(ids) => return inbox::collect(tables, ids, None),
         Command::Reject(ids, words) => {
             return inbox::collect(tables, ids, Some(&words[..words.floor_char_boundary(MAX_REJECTION)]));
@@ -93,6 +101,8 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { network_time } => set_clock(tables.header(), context.now, *network_time),
+        Command::PostponeUnstamped(by) => outbox::move_unstamped(tables, u64::MAX, |at| at.saturating_add(*by))?,
+        Command::AdvanceUnstamped(up_to, by) => outbox::move_unstamped(tables, *up_to, |at| at.saturating_sub(*by))?,
         Command::DoubtClock(sleep) => doubt_clock(tables.header(), *sleep),
         Command::KeyPatch(id, patch) => return outbox::key_patch(tables, *id, patch),
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
@@ -114,7 +124,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::EraseKeys(queue, positions) => outbox::erase_keys(tables, *queue, positions)?,
         Command::ErasePieces(queue) => inbox::erase_pieces(tables, context, *queue)?,
         Command::Refill { id, content } => inbox::refill(tables, context, *id, content)?,
-        Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
+        Command::Heal { id, content } => return inbox::heal(tables, *id, content),
         Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,
         &Command::PassCollected(queue, position, author) => {
             inbox::change_cursor(tables, queue, |cursor| cursor.pass_collected(position, author))?;
@@ -124,6 +134,7 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::SetKeyReturn(key_return) => tables.put_key_return(*key_return)?,
         Command::SetWatermark(peer, watermark) => tables.put_watermark(*peer, watermark)?,
+        Command::SetEarlierWatermark(peer, watermark) => tables.put_watermark(*peer, &watermark.clone().into())?,
         Command::ForgetCursor(queue) => tables.put_cursor(*queue, None)?,
     }
     Ok(Vec::new())

@@ -106,8 +106,7 @@ pub enum Command {
         ids: Vec<MessageId>,
         forgets: bool,
     },
-    /// Comes before the `ForgetCursor`s that it covers.
-    SetWatermark(OfficeId, Watermark),
+    SetEarlierWatermark(OfficeId, super::EarlierWatermark),
     /// Shows a parcel to the member that holds the conversation with `from`. It is not taken before that one has answered.
     PassParcel {
         from: OfficeId,
@@ -226,6 +225,22 @@ pub enum Command {
     SetSealingKeys(super::SealingKeys),
     /// From a member at which this sender's file lacks so much disk, to those that may have idle files.
     TellOfLack(OfficeId, u64),
+    /// Records the recipient's word that these have arrived, or fails those for which other content may have.
+    SettleArrived {
+        queue: QueueId,
+        positions: Ranges,
+        /// A `Settle` follows for those from here on, so they are only checked.
+        collected_from: u64,
+        evidence: super::Evidence,
+    },
+    /// What was sealed until this network time may have been opened by a run that has been undone.
+    DoubtParcelsUntil(Time),
+    /// Leaves a sleep out of the deadlines that have no stamp.
+    PostponeUnstamped(Time),
+    /// Counts it after all, for the mail up to this order.
+    AdvanceUnstamped(u64, Time),
+    /// Comes before the `ForgetCursor`s that it covers.
+    SetWatermark(OfficeId, Watermark),
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -315,6 +330,8 @@ impl Command {
             | Self::EraseKeys(..)
             | Self::MarkQuiet { .. } => {}
             Self::ForgetWords(..) | Self::SetReplyKey(..) | Self::SetSealingKeys(_) | Self::TellOfLack(..) => {}
+            Self::SettleArrived { .. } => {}
+            Self::DoubtParcelsUntil(_) | Self::PostponeUnstamped(_) | Self::AdvanceUnstamped(..) => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -325,6 +342,7 @@ impl Command {
             | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
             Self::SetWatermark(..)
+            | Self::SetEarlierWatermark(..)
             | Self::TellCarrier { .. }
             | Self::HandOnReceipt(..)
             | Self::TellOfFetching
@@ -359,6 +377,8 @@ impl Command {
     pub fn frees_spares(&self) -> Option<QueueId> {
         match self {
             Self::Settle { queue, verdict: Verdict::Collected, .. } | Self::SettleRejected(queue, ..) => Some(*queue),
+            // No collection may be recorded ahead of its check.
+            Self::SettleArrived { queue, .. } => Some(*queue),
             _ => None,
         }
     }
@@ -370,8 +390,8 @@ impl Command {
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::PassCollected(queue, ..) | Self::ErasePieces(queue) => Some(queue.peer),
-            Self::ForgetWords(queue, _) => Some(queue.peer),
-            Self::SetReplyKey(peer, _) => Some(*peer),
+            Self::ForgetWords(queue, _) | Self::SettleArrived { queue, .. } => Some(queue.peer),
+            Self::SetReplyKey(peer, _) | Self::SetEarlierWatermark(peer, _) => Some(*peer),
             Self::KeyPatch(id, _) => Some(id.to),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) | Self::EraseKeys(queue, _) => Some(queue.peer),
@@ -388,6 +408,8 @@ impl Command {
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
             Self::TellOfFetching | Self::SetSealingKeys(_) | Self::TellOfLack(..) => None,
+            Self::PostponeUnstamped(_) | Self::AdvanceUnstamped(..) => None,
+            Self::DoubtParcelsUntil(_) => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. }
             | Self::Stop
@@ -427,6 +449,9 @@ pub enum Change {
     Refused(Refusal),
     /// It is now overdue, has failed, or has been forgotten.
     Withdrawn(Outgoing),
+    /// This recipient has had other mail under this office's ids.
+    Impersonated(OfficeId),
+    ParcelsInDoubt(Time),
     /// The spares at these positions have been erased.
     Released(QueueId, Ranges),
     /// The store's epoch, and how many messages it has now been delivered.

@@ -243,13 +243,18 @@ pub fn mark_sound<T: Tables>(tables: &mut T, id: MessageId) -> Result<(), T::Err
     tables.update_incoming(row, None)
 }
 
-pub fn heal<T: Tables>(tables: &mut T, id: MessageId, content: &Content) -> Result<(), T::Error> {
+pub fn heal<T: Tables>(tables: &mut T, id: MessageId, content: &Content) -> Result<Vec<Change>, T::Error> {
     let fits = |message: &Incoming| {
-        message.damaged
-            && message.body_len as usize == content.body.len()
-            && message.expanded_len == content.envelope.expanded_len
+        message.body_len as usize == content.body.len() && message.expanded_len == content.envelope.expanded_len
     };
-    let Some(mut row) = tables.incoming(id)?.filter(|row| fits(row.borrow())) else { return Ok(()) };
+    let Some(mut row) = tables.incoming(id)?.filter(|row| row.borrow().damaged) else { return Ok(Vec::new()) };
+    // It is a thief's, so the true copy is still to be fetched.
+    if tables.received_digest(&row).is_some_and(|digest| content.envelope.digest(id.seq) != Some(digest)) {
+        return Ok(vec![Change::Damaged(*row.borrow())]);
+    }
+    if !fits(row.borrow()) {
+        return Ok(Vec::new());
+    }
     row.borrow_mut().damaged = false;
-    tables.update_incoming(row, Some(content))
+    tables.update_incoming(row, Some(content)).map(|()| Vec::new())
 }

@@ -5,7 +5,7 @@ use super::{
     Keying, Lease, LeaseKey, Outbox, OutboxUsage, Outgoing, SealingKeys, Staged, Start, Stored, Tables, Upload,
     UploadId, Watermark,
 };
-use crate::{MessageId, QueueId};
+use crate::{MessageId, QueueId, Time};
 use bytes::Bytes;
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
@@ -21,6 +21,7 @@ pub struct Sent {
     pub content: Option<Content>,
     pub keying: Option<Keying>,
     pub rejection: Option<String>,
+    pub digest: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -28,6 +29,7 @@ pub struct Received {
     pub message: Incoming,
     /// Taking it away makes the message damaged.
     pub content: Option<Content>,
+    pub digest: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,6 +53,8 @@ pub struct MemoryTables {
     inbox_orders: BTreeMap<MessageId, u64>,
     backlogs: BTreeMap<OfficeId, Backlog>,
     usage: OutboxUsage,
+    last_arrivals: BTreeMap<OfficeId, Time>,
+    replays_until: Option<Time>,
     leases: BTreeMap<LeaseKey, Lease>,
     decided_claims: BTreeMap<u16, DecidedClaims>,
     cursors: BTreeMap<QueueId, Cursor>,
@@ -77,6 +81,8 @@ impl MemoryTables {
             contacts: self.contacts.clone().into_iter().collect(),
             cursors: self.cursors.clone().into_iter().collect(),
             watermarks: self.watermarks.clone(),
+            last_arrivals: self.last_arrivals.clone(),
+            replays_until: self.replays_until,
             reply_keys: self.reply_keys.clone(),
             key_return: self.key_return,
             sealing_keys: self.sealing_keys.clone(),
@@ -171,7 +177,8 @@ impl Tables for MemoryTables {
         let body = staged.map_or(Some(&draft.content.body), |staged| self.staged.get(&staged));
         let body = body.ok_or_else(|| Inconsistent("a piece of an upload is missing".into()))?.clone();
         let content = Some(Content { envelope: draft.content.envelope.clone(), body });
-        self.sent.insert(message.id, Sent { message: *message, content, keying: None, rejection: None });
+        let digest = draft.content.envelope.digest(message.id.seq);
+        self.sent.insert(message.id, Sent { message: *message, content, keying: None, rejection: None, digest });
         self.by_retry_key.extend(draft.retry.map(|retry| (retry.key, (message.id, retry.fingerprint))));
         self.index(message);
         Ok(())
@@ -192,7 +199,7 @@ impl Tables for MemoryTables {
     }
 
     fn unstamped(&mut self, up_to: u64, limit: usize) -> Result<Vec<Outgoing>> {
-        let running = self.by_deadline.range(..(Deadline::Network(crate::Time::ZERO), 0));
+        let running = self.by_deadline.range(..(Deadline::Network(Time::ZERO), 0));
         Ok(running.filter(|((_, order), _)| *order <= up_to).take(limit).map(|(_, id)| self.sent[id].message).collect())
     }
 
@@ -229,7 +236,8 @@ impl Tables for MemoryTables {
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
         self.inbox_orders.insert(message.id, message.order);
-        self.inbox.insert(message.order, Received { message: *message, content: Some(content.clone()) });
+        let digest = content.envelope.digest(message.id.seq);
+        self.inbox.insert(message.order, Received { message: *message, content: Some(content.clone()), digest });
         Ok(())
     }
 
@@ -239,7 +247,7 @@ impl Tables for MemoryTables {
 
     fn update_incoming(&mut self, row: Incoming, content: Option<&Content>) -> Result<()> {
         self.inbox.entry(row.order).and_modify(|received| {
-            *received = Received { message: row, content: content.cloned().or(received.content.take()) };
+            *received = Received { message: row, content: content.cloned().or(received.content.take()), ..*received };
         });
         Ok(())
     }
@@ -248,6 +256,14 @@ impl Tables for MemoryTables {
         self.inbox_orders.remove(&row.id);
         self.inbox.remove(&row.order);
         Ok(())
+    }
+
+    fn sent_digest(&self, row: &Outgoing) -> Option<u64> {
+        self.sent.get(&row.id)?.digest
+    }
+
+    fn received_digest(&self, row: &Incoming) -> Option<u64> {
+        self.inbox.get(&row.order)?.digest
     }
 
     fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>> {
@@ -298,6 +314,20 @@ impl Tables for MemoryTables {
 
     fn put_reply_key(&mut self, peer: OfficeId, key: super::GivenKey) -> Result<()> {
         self.reply_keys.insert(peer, key);
+        Ok(())
+    }
+
+    fn put_replays_until(&mut self, until: Time) -> Result<()> {
+        self.replays_until = Some(until);
+        Ok(())
+    }
+
+    fn last_arrival(&mut self, to: OfficeId) -> Result<Option<Time>> {
+        Ok(self.last_arrivals.get(&to).copied())
+    }
+
+    fn put_last_arrival(&mut self, to: OfficeId, date: Time) -> Result<()> {
+        self.last_arrivals.insert(to, date);
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! of its own, and says what changed. The node's tables are on disk, and the simulator's are [`MemoryTables`].
 
 mod accept;
+pub mod added;
 mod applied;
 mod applier;
 mod apply;
@@ -27,6 +28,7 @@ mod stored;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod unfinished;
 mod uploads;
 mod usage;
@@ -63,8 +65,9 @@ pub(crate) use sealing_keys::SealingKey;
 pub use sealing_keys::SealingKeys;
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
+pub use trail::{Evidence, Run, Trail};
 pub(crate) use unfinished::Fit;
 pub use unfinished::Unfinished;
 pub use uploads::{MOST_PIECES, Staged, Successor, Upload, UploadId};
 pub use usage::{Account, AccountMask, Amount, Author, Charge, Excess, Footprint, KeySize, OutboxUsage, Payer, to_key};
-pub use watermark::{Floor, Tally, Watermark};
+pub use watermark::{EarlierWatermark, Floor, Tally, Watermark};

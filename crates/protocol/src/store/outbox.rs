@@ -1,5 +1,6 @@
 //! What becomes of an accepted message: it is keyed, given up on, or settled by the recipient's word.
 
+use super::trail::{Evidence, Examiner, Finding};
 use super::{
     Carriage, Change, Charge, Context, Deadline, Inconsistent, Keying, Outgoing, PatchKeying, Progress, Reason, Stamp,
     Tables, Verdict,
@@ -8,11 +9,12 @@ use crate::{MessageId, QueueId, Ranges, Time};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use std::borrow::{Borrow, BorrowMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Rows in memory at once, and deadlines handled by one command.
 const BATCH: usize = 1024;
+const ARRIVALS_NOTED_EVERY: Time = Time::from_secs(10);
 /// So long after its deadline, no recipient delivers a sealed copy.
 const COPY_OUTLIVES_DEADLINE: Time = Time::from_secs(60);
 /// So long after its deadline, a message waits no more for a silent recipient's word. No mailbox has a copy by then, and
@@ -291,6 +293,28 @@ fn stamp_batch<T: Tables>(tables: &mut T, stamp: Stamp) -> Result<Option<Change>
     Ok(is_last.then_some(Change::Stamped(stamp.up_to, dating)))
 }
 
+pub fn move_unstamped<T: Tables>(tables: &mut T, up_to: u64, moved: impl Fn(Time) -> Time) -> Result<(), T::Error> {
+    // All are listed first, since one that has moved would be found again.
+    let (mut ids, mut from) = (BTreeSet::new(), Some(Time::ZERO));
+    while let Some(first) = from.take() {
+        let mut rows = tables.due(Deadline::Running(first)..=Deadline::Running(Time::MAX), BATCH)?;
+        if let Some(last @ Deadline::Running(at)) = rows.get(BATCH - 1).map(|row| row.borrow().deadline) {
+            rows.extend(tables.due(last..=last, i32::MAX as usize)?);
+            from = at.checked_add(Time::from_nanos(1)).filter(|next| *next > first);
+        }
+        ids.extend(rows.iter().map(Borrow::<Outgoing>::borrow).filter(|it| it.order <= up_to).map(|it| it.id));
+    }
+    for id in ids {
+        if let Some(mut row) = tables.outgoing(id)?
+            && let Deadline::Running(at) = row.borrow().deadline
+        {
+            row.borrow_mut().deadline = Deadline::Running(moved(at));
+            tables.update_outgoing(row)?;
+        }
+    }
+    Ok(())
+}
+
 pub fn expire<T: Tables>(
     tables: &mut T,
     context: &Context,
@@ -378,6 +402,40 @@ pub fn settle<T: Tables>(
         set_progress(tables, row, progress).map(|change| changes.extend(change))
     })?;
     changes.extend(stop_files(tables, context, pieces)?);
+    Ok(changes)
+}
+
+pub fn note_arrival<T: Tables>(tables: &mut T, context: &Context, to: OfficeId) -> Result<(), T::Error> {
+    let date = tables.header().date(context.now, context.wall_clock);
+    if tables.last_arrival(to)?.is_some_and(|last| last.abs_diff(date) < ARRIVALS_NOTED_EVERY) {
+        return Ok(());
+    }
+    tables.put_last_arrival(to, date)
+}
+
+pub fn settle_arrived<T: Tables>(
+    tables: &mut T,
+    queue: QueueId,
+    positions: &Ranges,
+    collected_from: u64,
+    evidence: &Evidence,
+) -> Result<Vec<Change>, T::Error> {
+    let (mut changes, mut examiner, mut is_impersonated) = (Vec::new(), Examiner::new(evidence), false);
+    for_each(tables, queue, positions, |tables, row| {
+        let message: Outgoing = *row.borrow();
+        let needs_proof = message.progress != Progress::Delivered && tables.sent_digest(&row).is_some();
+        let finding = if needs_proof { examiner.examine(tables, &message)? } else { Finding::Own };
+        is_impersonated |= finding == Finding::Forged;
+        let failed = |reason| Progress::Failed { reason, maybe_delivered: true };
+        changes.extend(match (finding, message.progress) {
+            (Finding::Own, _) if message.position >= collected_from => Vec::new(),
+            (Finding::Own, _) => set_progress(tables, row, Progress::Delivered)?,
+            (_, Progress::Overdue(reason) | Progress::Withheld(reason)) => announce(tables, row, failed(reason))?,
+            _ => announce(tables, row, failed(Reason::Superseded))?,
+        });
+        Ok(())
+    })?;
+    changes.extend(is_impersonated.then_some(Change::Impersonated(queue.peer)));
     Ok(changes)
 }
 

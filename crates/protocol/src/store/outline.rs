@@ -12,8 +12,8 @@ use std::sync::{Arc, LazyLock};
 
 /// `routing` with the other's secret fields: those that tell of the content, and so may not enter a log.
 pub fn with_secrets(routing: Envelope, secrets: &Envelope) -> Envelope {
-    let Envelope { filename, content_type, subject, author, meta, part, old_piece, .. } = secrets.clone();
-    Envelope { filename, content_type, subject, author, meta, part, old_piece, ..routing }
+    let Envelope { filename, content_type, subject, author, meta, part, old_piece, salt, .. } = secrets.clone();
+    Envelope { filename, content_type, subject, author, meta, part, old_piece, salt, ..routing }
 }
 
 pub mod content {
@@ -24,7 +24,7 @@ pub mod content {
 
     pub fn serialize<S: Serializer>(Content { envelope, body }: &Content, serializer: S) -> Result<S::Ok, S::Error> {
         let routing = with_secrets(envelope.clone(), &Envelope::default());
-        (routing.encode().map_err(ser::Error::custom)?, body.len()).serialize(serializer)
+        (routing.encode_with_commitment().map_err(ser::Error::custom)?, body.len()).serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Content, D::Error> {

@@ -1,6 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
-use super::{Account, Amount, Authors, Charge, ClockOffset, Context, Dating, Rejections, Unfinished};
+use super::{Account, Amount, Authors, Charge, ClockOffset, Context, Dating, Rejections, Trail, Unfinished};
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
 use splitmesh_roster::{OfficeId, PublicKey};
-use splitmesh_sharing::{Envelope, Key, MAX_BODY, Origin, Piece, Priority, Shape};
+use splitmesh_sharing::{Envelope, Key, MAX_BODY, Origin, Piece, Priority, Salt, Shape, Threads};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -353,6 +353,12 @@ impl Content {
         Self { envelope: Envelope::default(), body: body.into() }
     }
 
+    /// Call once nothing more of it will change, so that its sender can tell it from a thief's.
+    pub fn salt_with(&mut self, salt: Option<Salt>) {
+        self.envelope.salt = salt;
+        self.envelope.commit(Threads::Current, &self.body);
+    }
+
     /// The length that clients know.
     pub fn own_len(&self) -> usize {
         self.envelope.own_len(self.body.len())
@@ -445,6 +451,8 @@ pub struct Numbering {
     pub(super) incarnation: Option<Incarnation>,
     pub(super) next_seq: u64,
     pub(super) next_positions: BTreeMap<Stream, u64>,
+    #[serde(deserialize_with = "super::added::or_default")]
+    pub(super) last_digests: BTreeMap<Stream, u64>,
 }
 
 impl Backlog {
@@ -646,6 +654,8 @@ pub struct Cursor {
     pub last_sharing: Option<Box<(u64, Time)>>,
     /// How many messages it has delivered, since version 0.6.
     pub delivered: u64,
+    #[serde(deserialize_with = "super::added::or_default")]
+    pub trail: Trail,
 }
 
 impl Cursor {

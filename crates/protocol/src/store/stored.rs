@@ -23,6 +23,8 @@ pub struct Stored {
     pub reply_keys: BTreeMap<OfficeId, super::GivenKey>,
     pub key_return: Option<KeyReturn>,
     pub sealing_keys: super::SealingKeys,
+    pub replays_until: Option<crate::Time>,
+    pub last_arrivals: BTreeMap<OfficeId, crate::Time>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.
@@ -90,6 +92,14 @@ impl Stored {
         self.backlogs.entry(message.id.to).or_default().add(message);
         self.usage.add(message);
         self.outbox.entry(message.queue()).or_default().add(message);
+    }
+
+    /// Old mail has not been stalled since its acceptance if other mail has arrived.
+    pub(crate) fn date_waits(&mut self) {
+        for (id, rows) in &mut self.outbox {
+            let moved_at = self.last_arrivals.get(&id.peer).and_then(|date| (date.as_millis() as u64).try_into().ok());
+            rows.pending_since_ms = rows.pending_since_ms.and_then(|since| moved_at.max(Some(since)));
+        }
     }
 
     /// Keeps the conversations with some peers, and drops the rest.

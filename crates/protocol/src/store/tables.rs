@@ -94,6 +94,10 @@ pub trait Tables {
     /// Erases its content too.
     fn remove_incoming(&mut self, row: Self::InboxRow) -> Result<(), Self::Error>;
 
+    /// The [digest](splitmesh_sharing::Envelope::digest) that it was inserted with, which outlasts its content.
+    fn sent_digest(&self, row: &Self::OutboxRow) -> Option<u64>;
+    fn received_digest(&self, row: &Self::InboxRow) -> Option<u64>;
+
     fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>, Self::Error>;
     /// `None` deletes.
     fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<(), Self::Error>;
@@ -108,6 +112,10 @@ pub trait Tables {
     /// Those that it replaces are erased.
     fn put_sealing_keys(&mut self, keys: &SealingKeys) -> Result<(), Self::Error>;
     fn put_reply_key(&mut self, peer: OfficeId, key: GivenKey) -> Result<(), Self::Error>;
+    fn put_replays_until(&mut self, until: crate::Time) -> Result<(), Self::Error>;
+    /// The date at which mail last arrived there, roughly.
+    fn last_arrival(&mut self, to: OfficeId) -> Result<Option<crate::Time>, Self::Error>;
+    fn put_last_arrival(&mut self, to: OfficeId, date: crate::Time) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
     /// An incarnation that has ended, by its number.
     fn start(&mut self, number: u64) -> Result<Option<Start>, Self::Error>;

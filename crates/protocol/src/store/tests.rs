@@ -170,3 +170,28 @@ fn a_cursor_keeps_all_its_losses_and_reopens_none() {
         [false, false, true, true, true, false]
     );
 }
+
+#[test]
+fn a_sleep_moves_each_unstamped_deadline_once() {
+    let limits = Limits { messages: 9999, bytes: 8, messages_per_recipient: 9999, bytes_per_recipient: 8 };
+    let (office, incarnation, mut tables) = (OfficeId(0), Incarnation(1), MemoryTables::default());
+    let context = Context { office, incarnation, now: Time::ZERO, wall_clock: Time::ZERO, limits };
+    let deadline = |nth: u64| Time::from_secs(nth / 700);
+    let draft = |nth| Draft {
+        to: OfficeId(1),
+        content: Content::of_bytes(""),
+        deadline: deadline(nth),
+        retry: None,
+        payer: Payer::default(),
+    };
+    let [sleep, true_sleep] = [3, 1].map(Time::from_secs);
+    let accept = Command::Accept((0..3000).map(draft).collect());
+    for command in [accept, Command::PostponeUnstamped(sleep), Command::AdvanceUnstamped(2000, true_sleep)] {
+        apply(&mut tables, &context, &command).unwrap();
+    }
+    assert_eq!(tables.sent.len(), 3000);
+    for (id, sent) in &tables.sent {
+        let left_out = if id.seq < 2000 { sleep - true_sleep } else { sleep };
+        assert_eq!(sent.message.deadline, Deadline::Running(deadline(id.seq) + left_out));
+    }
+}

@@ -75,6 +75,7 @@ impl Cursor {
 
     /// For each message that has been delivered.
     pub(crate) fn note_piece(&mut self, position: u64, seq: u64, content: &Content, came_at: Option<Time>) {
+        self.trail.follow(position, seq, &content.envelope);
         let inner = content.envelope.piece.filter(|piece| !piece.is_last());
         let keep_for = Time::from_secs(content.envelope.keep_for_s.unwrap_or(0));
         let (erased, times_erased) = self.unfinished.take().map(|it| (it.erased, it.times_erased)).unwrap_or_default();
@@ -92,7 +93,10 @@ impl Cursor {
         let position = content.envelope.position.unwrap_or(seq);
         let Some(last) = self.unfinished.as_mut().filter(|last| last.erased.contains(position)) else { return false };
         let piece = Piece { index: (position - last.positions().start) as u16, ..last.piece };
-        if seq != last.seq_at(position) || content.envelope.piece != Some(piece) || !piece.describes(content.own_len())
+        if seq != last.seq_at(position)
+            || content.envelope.piece != Some(piece)
+            || !piece.describes(content.own_len())
+            || !self.trail.admits_again(position, content.envelope.digest(seq))
         {
             return false;
         }

@@ -5,7 +5,7 @@ use super::{Admission, Amount, Change, Charge, Command, Content, Context, Draft,
 use crate::{MessageId, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Envelope, Piece, Priority};
+use splitmesh_sharing::{Commitment, Envelope, Piece, Priority, Threads};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -37,6 +37,9 @@ pub struct Upload {
     pub expires_at: Time,
     /// Its first recipient's message. The pieces are then that one's, and the label is erased: it names the file.
     pub accepted: Option<MessageId>,
+    /// Each piece's part of its [`Commitment`].
+    #[serde(deserialize_with = "super::added::or_default")]
+    pub hashes: BTreeMap<u16, u64>,
 }
 
 /// What is stored for an upload besides its row.
@@ -91,11 +94,16 @@ impl Command {
             let mut draft = draft.clone();
             let envelope = &mut draft.content.envelope;
             if !piece.is_last() {
-                *envelope =
-                    Envelope { channel: envelope.channel.take(), priority: envelope.priority, ..Envelope::default() };
+                *envelope = Envelope {
+                    channel: envelope.channel.take(),
+                    priority: envelope.priority,
+                    salt: envelope.salt,
+                    ..Envelope::default()
+                };
                 (envelope.keep_for_s, draft.retry) = (Some(draft.deadline.as_secs()), None);
             }
             envelope.piece = (piece.count() > 1).then_some(piece);
+            envelope.commit(Threads::Current, &[]);
             draft
         };
         let all = pieces.flat_map(|piece| drafts.iter().map(move |draft| draft_of(piece, draft)));
@@ -168,6 +176,7 @@ pub fn stage<T: Tables>(
         return refused(refusal);
     }
     tables.put_staged(id, Staged::Piece(index as u16), Some(piece))?;
+    upload.hashes.extend(piece.envelope.commitment.map(|it| (index as u16, it.body)));
     upload.compressed.remove(&(index as u16));
     upload.compressed.extend(piece.envelope.expanded_len.map(|_| (index as u16, piece.body.len() as u32)));
     renew(tables, context, id, Upload { stored: end as u32, ..upload }).map(|()| Vec::new())
@@ -245,6 +254,7 @@ pub fn accept<T: Tables>(
                     let charge = Charge { account: upload.payer.account, shared_body, ..Charge::default() };
                     let (mut draft, body_len) = (draft.clone(), compressed_len.unwrap_or(piece.body_len()));
                     draft.content.envelope.expanded_len = compressed_len.map(|_| piece.body_len());
+                    complete_commitment(&mut draft.content, upload.hashes.get(&index).copied(), len);
                     let (message, draft) = accept::number(tables, context, draft, body_len, charge);
                     super::outbox::recount(tables, None, &message);
                     let draft = (usize::from(index) * recipients + nth, &draft);
@@ -259,8 +269,16 @@ pub fn accept<T: Tables>(
     }
     erase_staged(tables, id, &upload)?;
     let accepted = Some(admissions[admissions.len() - recipients].id());
-    renew(tables, context, id, Upload { accepted, to: Vec::new(), ..upload })?;
+    renew(tables, context, id, Upload { accepted, to: Vec::new(), hashes: BTreeMap::new(), ..upload })?;
     accept::announce(tables, admissions, giving_way)
+}
+
+/// Its draft has committed to an empty body.
+fn complete_commitment(blank: &mut Content, body: Option<u64>, file_len: u32) {
+    if file_len == 0 {
+        return;
+    }
+    blank.envelope.commitment = blank.envelope.commitment.zip(body).map(|(it, body)| Commitment { body, ..it });
 }
 
 fn erase_staged<T: Tables>(tables: &mut T, id: UploadId, upload: &Upload) -> Result<(), T::Error> {

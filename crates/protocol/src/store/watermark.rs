@@ -1,8 +1,8 @@
 //! What a recipient keeps in place of the cursors that it has forgotten.
 
 use super::{Authors, Cursor, Era, Start};
-use crate::Incarnation;
 use crate::wire::Latest;
+use crate::{Incarnation, Ranges};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::PublicKey;
 use splitmesh_sharing::Origin;
@@ -21,6 +21,21 @@ pub struct Watermark {
     pub origins: BTreeMap<Incarnation, Origin>,
     /// The same for the incarnations that it has no number for any more, with one for each of the sender's keys.
     pub horizon: Vec<Origin>,
+    /// Numbers that are known to have been collected, for when the count leaves a gap.
+    #[serde(deserialize_with = "super::added::or_default")]
+    pub collected_seqs: BTreeMap<Incarnation, Ranges>,
+}
+
+/// As the logs of version 0.6 have it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EarlierWatermark(Option<Floor>, ByStart<u64>, ByStart<Tally>, ByStart<Origin>, Vec<Origin>);
+
+type ByStart<T> = BTreeMap<Incarnation, T>;
+
+impl From<EarlierWatermark> for Watermark {
+    fn from(EarlierWatermark(floor, above, collected, origins, horizon): EarlierWatermark) -> Self {
+        Self { floor, above, collected, origins, horizon, collected_seqs: BTreeMap::new() }
+    }
 }
 
 /// Some of one incarnation's messages. It numbers them from zero, so a count can show that none is missing.
@@ -43,9 +58,23 @@ impl Tally {
         }
     }
 
+    /// For a cursor that is forgotten. Its mail counts only if all of it was collected.
+    pub(crate) fn with_forgotten(self, cursor: &Cursor) -> Self {
+        let with = self.with(cursor);
+        if cursor.has_only_collected() { with } else { Self { authors: with.authors, ..self } }
+    }
+
     /// A thief could have given one number to two messages, so all must be by the same author as this one.
-    pub(crate) fn surely_includes(self, seq: u64, author: Authors) -> bool {
-        self.count == self.below_seq && seq < self.below_seq && self.authors == Some(author)
+    pub(crate) fn surely_includes(self, seq: u64, author: Authors, listed: Option<&Ranges>) -> bool {
+        let is_counted = self.count == self.below_seq && seq < self.below_seq;
+        (is_counted || listed.is_some_and(|seqs| seqs.contains(seq))) && self.authors == Some(author)
+    }
+}
+
+impl Cursor {
+    /// For one with nothing left in the inbox.
+    pub(crate) fn has_only_collected(&self) -> bool {
+        self.delivered > 0 && self.lost.is_empty() && self.rejections.is_none()
     }
 }
 
@@ -60,6 +89,22 @@ pub struct Floor {
 }
 
 impl Watermark {
+    /// Over all of a sender's incarnations.
+    pub(crate) const COLLECTED_RANGES_KEPT: usize = 1024;
+
+    /// The incarnations with the most ranges give up their oldest.
+    pub(crate) fn trim_collected(&mut self) {
+        let (mut tallies, mut seqs) = (std::mem::take(&mut self.collected), std::mem::take(&mut self.collected_seqs));
+        tallies.retain(|incarnation, _| self.seq_in(*incarnation).is_some());
+        seqs.retain(|incarnation, _| tallies.contains_key(incarnation));
+        let mut each = Self::COLLECTED_RANGES_KEPT;
+        while each > 1 && seqs.values().map(Ranges::range_count).sum::<usize>() > Self::COLLECTED_RANGES_KEPT {
+            each /= 2;
+            seqs.values_mut().for_each(|seqs| _ = seqs.keep_highest(each));
+        }
+        (self.collected, self.collected_seqs) = (tallies, seqs);
+    }
+
     /// Among one incarnation's messages.
     pub(crate) fn seq_in(&self, incarnation: Incarnation) -> Option<u64> {
         let floor = self.floor.filter(|floor| floor.incarnation == incarnation);

@@ -4,7 +4,7 @@
 
 use super::{Bits, LinkReport, Token, TransferId};
 use crate::order::QueueKey;
-use crate::store::{Authors, CheckedDates, ClockOffset, Era};
+use crate::store::{Authors, CheckedDates, ClockOffset, Era, Trail};
 use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
 use splitmesh_flow::{OperatorId, Slot};
@@ -398,6 +398,9 @@ pub struct QueueAck {
     /// Of all that it has delivered from this queue, and from the others of its incarnation.
     #[n(15)]
     pub authors: Option<Authors>,
+    /// The runs of the positions that it says have arrived.
+    #[n(16)]
+    pub trail: Option<Trail>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -1,12 +1,12 @@
 //! Whoever holds the victim's own key, and has a jammer to speak through. It can make the tags of any sender.
 
-use crate::rig::driver::content;
-use crate::rig::thief::{Thief, holding, manifest, queue_offer};
+use crate::rig::driver::{Driver, content};
+use crate::rig::thief::{Thief, holding_all, manifest, queue_offer};
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
 use splitmesh_protocol::store::{Command, Content, Progress, Reason};
 use splitmesh_protocol::wire::{Ack, Address, Author, Frame, Manifest, Offer, tag_key};
-use splitmesh_protocol::{Incarnation, OfficeConfig, Time, Warning};
+use splitmesh_protocol::{Incarnation, MessageId, OfficeConfig, Time, Warning};
 use splitmesh_sharing::{Envelope, Shape};
 
 const START: Incarnation = Incarnation(0);
@@ -74,7 +74,7 @@ fn an_offices_own_key_forges_no_receipt_to_it() {
         let id = world.send(VICTIM, STOLEN, 100);
         world.run_for(Time::from_secs(2));
         world.thief.author = signer(&world.thief.author);
-        let ack = Ack { answers: world.thief.offer_heard, queues: vec![holding(1)], ..Ack::default() };
+        let ack = Ack { answers: world.thief.offer_heard, queues: vec![holding_all(&world.victim)], ..Ack::default() };
         let body = world.thief.control(|control| control.ack = Some(ack));
         world.inject(&body);
         world.run_for(TICK);
@@ -100,35 +100,94 @@ fn an_offices_own_key_forges_no_offer_to_it() {
     }));
 }
 
-/// The thief has the friend's key. It sends `forged` under the id of the friend's next message, and is there first.
-fn assert_not_read_delivered(forged: impl FnOnce(&Content) -> Content) {
-    let (mut world, network) = (World::new(&NETWORK, OfficeConfig::default()), NETWORK.roster.network());
-    let first = world.send(FRIEND, VICTIM, 100);
-    world.run_for(Time::from_secs(2));
-    let identity = NETWORK.offices[FRIEND.0 as usize].clone();
+/// The thief has the friend's key, and sends `forged` under one of its ids.
+fn forge(world: &mut World, id: MessageId, forged: &Content) {
+    let (identity, network) = (NETWORK.offices[FRIEND.0 as usize].clone(), NETWORK.roster.network());
     let secret = identity.agree(NETWORK.roster.office(VICTIM).unwrap().key).unwrap();
     world.thief.key = tag_key(&secret, network, FRIEND, VICTIM);
     world.thief.author = Author { identity, network, address: Address { from: FRIEND, to: VICTIM } };
-    let id = world.send(FRIEND, VICTIM, 100);
-    let forged = forged(&world.friend.accepted[1].1);
-    for body in world.thief.carry(id.incarnation, id.seq, Shape::new(3, 1, 2, 4096).unwrap(), &forged) {
+    for body in world.thief.carry(id.incarnation, id.seq, Shape::new(3, 1, 2, 4096).unwrap(), forged) {
         world.jam(&Frame::Deliver { from: FRIEND, via: None, body: &body }.encode());
     }
+}
+
+const IN_DOUBT: Progress = Progress::Failed { reason: Reason::Superseded, maybe_delivered: true };
+
+/// The thief sends `forged` under the id of the friend's next message, and is there first.
+fn assert_not_read_delivered(forged: impl FnOnce(&Content) -> Content) {
+    let mut world = World::new(&NETWORK, OfficeConfig::default());
+    let first = world.send(FRIEND, VICTIM, 100);
+    world.run_for(Time::from_secs(2));
+    let id = world.send(FRIEND, VICTIM, 100);
+    let mut forged = forged(&world.friend.accepted[1].1);
+    forged.salt_with(forged.envelope.salt);
+    forge(&mut world, id, &forged);
     world.run_for(Time::from_secs(10));
     assert_eq!(world.victim.inbox.last(), Some(&(id, forged)));
-    let failed = Progress::Failed { reason: Reason::Superseded, maybe_delivered: true };
-    assert_eq!(world.friend.sent(id).message.progress, failed, "the thief's came in its place");
+    assert_eq!(world.friend.sent(id).message.progress, IN_DOUBT, "the thief's came in its place");
     assert!(world.friend.warnings.iter().any(|warning| matches!(warning, Warning::Impersonated(_))));
     world.victim.apply(world.now, &Command::Collect(vec![first, id]));
     world.run_for(Time::from_secs(10));
-    assert_eq!([first, id].map(|id| world.friend.sent(id).message.progress), [Progress::Collected, failed]);
+    assert_eq!([first, id].map(|id| world.friend.sent(id).message.progress), [Progress::Collected, IN_DOUBT]);
 }
 
-/// Expected to fail: the store has the password.
+fn with_other_body(true_one: &Content) -> Content {
+    Content { body: content(9, true_one.body.len()).body, ..true_one.clone() }
+}
+
 #[test]
-#[should_panic(expected = "the thief's came in its place")]
 fn a_senders_stolen_key_and_store_make_none_of_its_mail_read_delivered() {
     assert_not_read_delivered(|true_one| Content { body: content(9, 99).body, ..true_one.clone() });
+    assert_not_read_delivered(|true_one| Content {
+        envelope: Envelope { subject: Some("other".into()), ..true_one.envelope.clone() },
+        ..true_one.clone()
+    });
+}
+
+/// The thief follows its forgery with a message that the friend never had, while that one is off.
+fn fate_after_covered_forgery(is_linked: bool, stops_cleanly: bool) -> Progress {
+    let mut world = World::new(&NETWORK, OfficeConfig::default());
+    world.send(FRIEND, VICTIM, 100);
+    world.run_for(Time::from_secs(2));
+    world.is_friend_deaf = true;
+    let id = world.send(FRIEND, VICTIM, 100);
+    let (mut disk, mut forged) = (world.friend.tables.clone(), with_other_body(&world.friend.accepted[1].1));
+    disk.header.start.as_mut().unwrap().stopped_cleanly = stops_cleanly;
+    forged.salt_with(forged.envelope.salt);
+    forge(&mut world, id, &forged);
+    forged.envelope.link = forged.envelope.digest(id.seq).filter(|_| is_linked);
+    forge(&mut world, MessageId { seq: id.seq + 1, ..id }, &forged);
+    world.run_for(Time::from_secs(2));
+    assert_eq!(world.victim.inbox.len(), 3);
+    world.friend = Driver::on(disk, &NETWORK, FRIEND.0 as usize, OfficeConfig::default());
+    world.is_friend_deaf = false;
+    world.run_for(Time::from_secs(60));
+    world.friend.sent(id).message.progress
+}
+
+#[test]
+fn a_thiefs_later_mail_does_not_cover_its_forgery() {
+    assert_eq!([true, false].map(|is_linked| fate_after_covered_forgery(is_linked, true)), [IN_DOUBT; 2]);
+}
+
+/// Expected to fail: the later mail looks like that of a run which a rollback has undone.
+#[test]
+#[should_panic(expected = "the forgery is covered")]
+fn a_thiefs_later_mail_covers_no_forgery_from_a_sender_that_may_have_gone_back() {
+    assert_eq!(fate_after_covered_forgery(true, false), IN_DOUBT, "the forgery is covered");
+}
+
+#[test]
+fn a_thief_does_not_replace_a_damaged_message() {
+    let mut world = World::new(&NETWORK, OfficeConfig::default());
+    let id = world.send(FRIEND, VICTIM, 100);
+    world.run_for(Time::from_secs(2));
+    world.victim.tables.inbox.values_mut().for_each(|received| received.content = None);
+    world.victim.apply(world.now, &Command::MarkDamaged(id));
+    let true_one = world.friend.accepted[0].1.clone();
+    forge(&mut world, id, &with_other_body(&true_one));
+    world.run_for(Time::from_secs(30));
+    assert_eq!(world.victim.tables.pieces(id)[0].content.as_ref().map(|it| &it.body), Some(&true_one.body));
 }
 
 #[test]

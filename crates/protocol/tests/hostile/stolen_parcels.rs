@@ -3,7 +3,7 @@
 use crate::rig::SMALL_NETWORK;
 use crate::rig::draw::Draw;
 use crate::rig::driver::{Seeded, content};
-use crate::rig::thief::{holding, queue_offer};
+use crate::rig::thief::{holding, holding_all, queue_offer};
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::{NETWORK, assert_friend_is_served, field_office, twins};
 use arbitrary::Unstructured;
@@ -64,6 +64,7 @@ impl Carrier {
             outlasts: None,
             erases: None,
             keeps_unsent: None,
+            sealed_at_s: None,
             deadline: None,
             key_returns: None,
             settled_below: None,
@@ -173,7 +174,7 @@ fn an_offices_own_key_signs_no_sealed_receipt_to_it() {
         let id = world.send(VICTIM, STOLEN, 100);
         world.run_for(Time::from_secs(2));
         let mut carrier = Carrier::new(&mut world, &NETWORK);
-        let queues = vec![QueueAck { ended: Some(id.incarnation), ..holding(1) }];
+        let queues = vec![QueueAck { ended: Some(id.incarnation), ..holding_all(&world.victim) }];
         let author = Author { identity: signer.clone(), ..carrier.author.clone() };
         let receipt = carrier.secret.seal_receipt(&author, &Receipt { store, queues, refused: vec![], vouches: None });
         carrier.carry(&mut world, receipt);
@@ -224,7 +225,7 @@ fn an_unsigned_receipt_is_not_taken() {
     let mut carrier = Carrier::new(&mut world, &NETWORK);
     let mut parcel = [&STOLEN.0.to_le_bytes()[..], &VICTIM.0.to_le_bytes(), &[1]].concat();
     let context = [b"parcel", &NETWORK.roster.network().0[..], &parcel].concat();
-    let (start, queues) = (parcel.len(), vec![QueueAck { ended: Some(id.incarnation), ..holding(1) }]);
+    let (start, queues) = (parcel.len(), vec![QueueAck { ended: Some(id.incarnation), ..holding_all(&world.victim) }]);
     parcel.extend(minicbor::to_vec(Receipt { store, queues, refused: vec![], vouches: None }).unwrap());
     TagKey::derive(&carrier.secret.secret, &context).seal(&[], &mut parcel, start);
     carrier.carry(&mut world, parcel.into());

@@ -1,6 +1,6 @@
 //! A stolen office that the victim answers or writes to.
 
-use crate::rig::thief::holding;
+use crate::rig::thief::holding_all;
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK, assert_friend_is_served, field_office, keep_up};
 use splitmesh_flow::Slot;
@@ -108,7 +108,7 @@ fn asking_again_for_a_message_whose_key_is_not_yet_stored_does_not_key_it_twice(
         assert!(world.victim.unsynced.iter().any(|command| matches!(command, Command::Key { .. })));
         for &is_damaged in acks {
             let both = |is_so: bool| Ranges::from(0..if is_so { 2 } else { 0 });
-            let queue = QueueAck { damaged: both(is_damaged), ..holding(2) };
+            let queue = QueueAck { damaged: both(is_damaged), ..holding_all(&world.victim) };
             let ack = Ack { queues: vec![queue], first_window: Some(u32::MAX), ..Ack::default() };
             let body = world.thief.control(|control| control.ack = Some(ack));
             world.inject(&body);

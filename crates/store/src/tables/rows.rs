@@ -83,6 +83,8 @@ pub struct OutboxRow {
     /// In running time. `None` for mail from before version 0.6, which has no times.
     pub(crate) accepted: Option<Time>,
     pub(crate) times: Times,
+    #[serde(deserialize_with = "splitmesh_protocol::store::added::or_default")]
+    pub(crate) digest: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -229,6 +231,12 @@ impl SentRow {
         self.piece.is_some_and(|piece| !piece.is_last())
     }
 
+    /// For an inner piece: the id that clients know.
+    pub fn file_id(&self) -> Option<MessageId> {
+        let to_come = self.piece.map(|piece| piece.count() - 1 - piece.index).filter(|count| *count > 0)?;
+        Some(MessageId { seq: self.id.seq + u64::from(to_come), ..self.id })
+    }
+
     pub fn is_file(&self) -> bool {
         self.piece.is_some_and(|piece| piece.is_last())
     }
@@ -334,6 +342,8 @@ pub struct InboxRow {
     /// As it was judged on delivery. The envelope of a copy that heals it does not say.
     pub is_date_in_doubt: bool,
     pub(crate) content: StoredContent,
+    #[serde(deserialize_with = "splitmesh_protocol::store::added::or_default")]
+    pub(crate) digest: Option<u64>,
 }
 
 impl InboxRow {
@@ -417,6 +427,8 @@ pub enum Record {
     /// A repair has given up idempotency keys.
     HasLostKeys,
     SealingKeys(SealingKeys),
+    ReplaysUntil(Time),
+    LastArrival(OfficeId, Time),
 }
 
 /// Where a member's store stands in its office's log.
@@ -451,6 +463,8 @@ pub enum RecordKey {
     Failures,
     HasLostKeys,
     SealingKeys,
+    ReplaysUntil,
+    LastArrival(OfficeId),
 }
 
 impl Record {
@@ -464,6 +478,8 @@ impl Record {
             Self::Members(..) => RecordKey::Members,
             Self::Upload(id, _) => RecordKey::Upload(*id),
             Self::ReplyKey(peer, _) => RecordKey::ReplyKey(*peer),
+            Self::ReplaysUntil(_) => RecordKey::ReplaysUntil,
+            Self::LastArrival(to, _) => RecordKey::LastArrival(*to),
             Self::Lacking(_) => RecordKey::Lacking,
             Self::Failures(_) => RecordKey::Failures,
             Self::HasLostKeys => RecordKey::HasLostKeys,
@@ -484,6 +500,8 @@ impl Record {
             Self::Upload(id, upload) => stored.usage.set_upload(id, Some(&upload)),
             Self::SealingKeys(keys) => stored.sealing_keys = keys,
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
+            Self::ReplaysUntil(until) => stored.replays_until = Some(until),
+            Self::LastArrival(to, date) => drop(stored.last_arrivals.insert(to, date)),
             Self::Start(start) => stored.starts.push(start),
             Self::Failures(_) | Self::HasLostKeys => {}
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,

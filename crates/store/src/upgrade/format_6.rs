@@ -148,6 +148,7 @@ impl From<old::OutboxRow> for OutboxRow {
             rejection: None,
             accepted: None,
             times: Default::default(),
+            digest: None,
         }
     }
 }
@@ -189,6 +190,7 @@ impl From<old::InboxRow> for InboxRow {
             sent_at_ms: old.sent_at_ms,
             is_date_in_doubt: false,
             content: old.content,
+            digest: None,
         }
     }
 }
@@ -229,6 +231,7 @@ impl From<old::Cursor> for Cursor {
             origin: None,
             last_sharing: None,
             delivered: 0,
+            trail: Default::default(),
         }
     }
 }

@@ -58,7 +58,10 @@ pub fn apply(
 
 /// The messages that a recipient's word is about, as they stand before it.
 fn settled_by(disk: &mut Disk, command: &Command) -> Vec<(MessageId, Progress)> {
-    let (Command::Settle { queue, positions, .. } | Command::SettleRejected(queue, positions, _)) = command else {
+    let (Command::Settle { queue, positions, .. }
+    | Command::SettleArrived { queue, positions, .. }
+    | Command::SettleRejected(queue, positions, _)) = command
+    else {
         return Vec::new();
     };
     if queue.stream.is_of_parcels() {
@@ -114,6 +117,7 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 context.report(move |checker| checker.sealed(original.id, &parcel));
             }
         }
+        Command::DoubtParcelsUntil(_) => context.report(move |checker| checker.forgotten_by_relays(office)),
         Command::MarkUnwitnessed => context.report(move |checker| checker.unwitnessed(office)),
         Command::Recall(..) => context.count("sealed mail recalled"),
         Command::SetWatermark(sender, store::Watermark { floor, .. }) => {

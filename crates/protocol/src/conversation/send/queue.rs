@@ -692,15 +692,13 @@ impl Queue {
         ] {
             effect.withdrawal = effect.withdrawal.max(self.settle(cx, skipped.within(positions).collect(), verdict));
         }
-        let arrived: Ranges =
-            present.iter().chain(lost.iter()).chain(collected.within(0..present.end().max(lost.end()))).collect();
-        self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
-        effect.withdrawal = effect.withdrawal.max(self.settle(cx, lost.clone(), Verdict::Skipped { in_doubt: false }));
         let mut unsure: Ranges = collected.within(0..ack.rejections_from.unwrap_or(0)).collect();
         let rejected = ack.rejected.as_ref().map(|rejected| rejected.intersection(collected)).unwrap_or_default();
         unsure.remove_all(&rejected);
-        let arrived: Ranges = collected.within(0..unsure.end().max(rejected.end())).collect();
-        self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
+        let collected_from = [present, lost, &unsure, &rejected].into_iter().map(Ranges::end).fold(0, u64::max);
+        let arrived = [present, lost, collected].into_iter().flat_map(Ranges::iter).collect();
+        self.settle_arrived(cx, ack, &arrived, collected_from);
+        effect.withdrawal = effect.withdrawal.max(self.settle(cx, lost.clone(), Verdict::Skipped { in_doubt: false }));
         self.settle(cx, unsure.clone(), Verdict::Forgotten);
         let collected = collected.difference(&unsure).difference(&rejected);
         effect.last_command = self.settle_rejected(cx, rejected, "");

@@ -164,7 +164,7 @@ impl Sender {
         (self.undelivered() > 0).then_some(self.waiting_since)
     }
 
-    /// How long mail has not moved. The store does not know when it last did, so a start goes by its age.
+    /// How long mail has not moved. A start goes by the store's dates.
     pub fn wait(&self, now: Time, date: Time) -> Option<Time> {
         let age = self
             .restored_wait_s

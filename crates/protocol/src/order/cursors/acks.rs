@@ -104,6 +104,7 @@ impl Cursors {
             latest,
             forgotten: None,
             authors: queue.and_then(|queue| queue.cursor.authors),
+            trail: None,
             is_overtaken: (latest.is_some() && self.is_overtaken(key)).then_some(true),
         }
     }
@@ -139,7 +140,10 @@ impl Cursors {
                 }
                 _ => (&mut ack.collected, uncollected.start.min(skipped.start).min(rejected.start)),
             };
+            let run = cursor.trail.run_at(at);
+            let until = until.min(run.map_or_else(|| cursor.trail.next_start_after(at), |run| run.last + 1));
             facts.insert(at..until);
+            run.into_iter().for_each(|run| ack.trail.get_or_insert_default().include(run));
             at = until;
             if ack.forgotten.is_none() && !ack.skipped.is_empty() {
                 ack.forgotten = self.forgotten_of(key);

@@ -8,9 +8,9 @@ use super::release::{follows, follows_by_number};
 use super::{Cursors, Queue, queue_id};
 use crate::conversation::Context;
 use crate::order::QueueKey;
-use crate::store::{Authors, Command, Floor, Watermark};
+use crate::store::{Authors, Command, Floor, Incoming, Watermark};
 use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
-use crate::{Incarnation, Stream};
+use crate::{Incarnation, MessageId, Ranges, Stream};
 use splitmesh_sharing::Origin;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
@@ -44,7 +44,21 @@ impl Cursors {
     pub(super) fn was_collected(&self, incarnation: Incarnation, seq: u64, author: Authors) -> bool {
         let kept = self.each().filter(|(key, _)| key.1 == incarnation);
         let forgotten = self.watermark().collected.get(&incarnation).copied().unwrap_or_default();
-        kept.fold(forgotten, |tally, (_, queue)| tally.with(&queue.cursor)).surely_includes(seq, author)
+        let listed = self.watermark().collected_seqs.get(&incarnation);
+        kept.fold(forgotten, |tally, (_, queue)| tally.with(&queue.cursor)).surely_includes(seq, author, listed)
+    }
+
+    /// Only a sender with several queues can have any forgotten.
+    pub(super) fn note_collected(&mut self, message: &Incoming) {
+        let MessageId { incarnation, seq, .. } = message.id;
+        let rejections = self.queues.get(&(message.stream, incarnation)).and_then(|it| it.cursor.rejections.as_ref());
+        let is_rejected = rejections.is_some_and(|it| it.positions.contains(message.position));
+        if self.queues.len() > 1 && !message.damaged && !is_rejected {
+            self.newly_collected.take_if(|it| it.0 != incarnation);
+            let (_, seqs) = &mut **self.newly_collected.get_or_insert_with(|| (incarnation, Ranges::default()).into());
+            seqs.insert(seq..seq.saturating_add(1));
+            seqs.keep_highest(Watermark::COLLECTED_RANGES_KEPT);
+        }
     }
 
     /// Whether a watermark may stand for its cursor. A floor covers earlier incarnations too, which `living` cannot be.
@@ -205,7 +219,9 @@ impl Cursors {
         let sender = cx.links.roster().office(cx.peer);
         watermark.advance_horizon(sender.into_iter().flat_map(|it| it.former_keys.iter().chain([&it.key])));
         self.set_watermark(cx, &watermark);
-        let mut collected = std::mem::take(&mut watermark.collected);
+        if let Some((incarnation, seqs)) = self.newly_collected.take().as_deref() {
+            watermark.collected_seqs.entry(*incarnation).or_default().insert_all(seqs);
+        }
         for key in keys {
             self.news.take(*key);
             let Some(Queue { cursor, .. }) = self.queues.remove(key).map(|queue| *queue) else { continue };
@@ -213,14 +229,18 @@ impl Cursors {
             if cursor.next > 0 || !cursor.skipped.is_empty() {
                 cx.apply(Command::ForgetCursor(queue_id(cx, *key)));
             }
-            if cursor.delivered > 0 && cursor.lost.is_empty() && cursor.rejections.is_none() {
-                let tally = collected.entry(key.1).or_default();
-                *tally = tally.with(&cursor);
+            if cursor.delivered > 0 {
+                let tally = watermark.collected.entry(key.1).or_default();
+                *tally = tally.with_forgotten(&cursor);
+            }
+            if cursor.has_only_collected() {
+                let last = cursor.last_seq..cursor.last_seq.saturating_add(1);
+                watermark.collected_seqs.entry(key.1).or_default().insert(last);
             }
         }
-        collected.retain(|incarnation, _| watermark.seq_in(*incarnation).is_some());
+        watermark.trim_collected();
         // Only now, or a crash could leave a cursor to be counted twice.
-        self.set_watermark(cx, &Watermark { collected, ..watermark });
+        self.set_watermark(cx, &watermark);
         self.latest.retain(|(_, key)| self.queues.contains_key(key));
     }
 

@@ -191,6 +191,10 @@ impl<'a> Draw<'a> {
     /// `offer` and `transfers` are what the victim has really sent.
     pub fn ack(&mut self, offer: Option<u64>, transfers: &[TransferId]) -> Ack {
         let queues = self.some(|draw| QueueAck {
+            trail: draw.maybe(|draw| {
+                let runs: Vec<_> = draw.some(|draw| [(); 3].map(|()| draw.number()));
+                minicbor::decode(&minicbor::to_vec(runs).unwrap()).unwrap()
+            }),
             authors: draw.maybe(|draw| Authors(draw.number())).or(victims_authors()),
             forgotten: draw.maybe(Self::latest),
             stream: draw.stream(),

@@ -88,7 +88,8 @@ impl Driver {
         self.accept_content(now, to, content(self.accepted.len() as u64, len))
     }
 
-    pub fn accept_content(&mut self, now: Time, to: OfficeId, content: Content) -> MessageId {
+    pub fn accept_content(&mut self, now: Time, to: OfficeId, mut content: Content) -> MessageId {
+        content.salt_with(Some([self.accepted.len() as u8; 16]));
         self.apply(
             now,
             &Command::Accept(vec![Draft {

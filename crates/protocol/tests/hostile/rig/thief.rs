@@ -3,8 +3,8 @@
 use super::driver::Driver;
 use super::driver::{Seeded, content};
 use super::world::{STOLEN, VICTIM};
-use splitmesh_protocol::store::Authors;
 use splitmesh_protocol::store::Content;
+use splitmesh_protocol::store::{Authors, Trail};
 use splitmesh_protocol::wire::{
     Address, Author, Body, Control, Manifest, QueueAck, QueueOffer, Serial, ShareFrame, Spend, TransferId, tag_key,
 };
@@ -72,10 +72,18 @@ pub fn victims_authors() -> Option<Authors> {
     Some(*AUTHORS)
 }
 
+/// All that the victim has sent is in the inbox, with proof.
+pub fn holding_all(victim: &Driver) -> QueueAck {
+    let mut trail = Trail::default();
+    victim.accepted.iter().for_each(|(id, content)| trail.follow(id.seq, id.seq, &content.envelope));
+    QueueAck { trail: Some(trail), ..holding(victim.accepted.len() as u64) }
+}
+
 /// All of the default stream below `next` is in the inbox.
 pub fn holding(next: u64) -> QueueAck {
     QueueAck {
         authors: victims_authors(),
+        trail: None,
         forgotten: None,
         reopens_from: None,
         has_gone_back: None,

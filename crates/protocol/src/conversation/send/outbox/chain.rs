@@ -222,6 +222,7 @@ impl Outbox {
             is_date_unchecked: None,
             erases: None,
             keeps_unsent: None,
+            sealed_at_s: cx.links.network_time(cx.now).map(|time| time.as_secs()),
             first_offset: start.and_then(|start| start.first_offset),
             may_have_gone_back: cx.lineage.has_lost_or_gap_since(queue.id.incarnation).then_some(true),
             key_returns: SealedHeader::key_returns_of(cx.links.roster(), cx.lineage.office)

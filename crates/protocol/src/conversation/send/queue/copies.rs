@@ -2,7 +2,7 @@
 
 use super::{Effect, Queue};
 use crate::conversation::context::Context;
-use crate::store::{Command, StoredCopies, Verdict};
+use crate::store::{Command, StoredCopies, Trail, Verdict};
 use crate::wire::{QueueAck, SealedHeader};
 use crate::{Incarnation, Ranges, Stream, Time};
 use splitmesh_planted::{Bug, is_planted};
@@ -267,6 +267,13 @@ impl Queue {
         let known = 0..fates.first_untold.unwrap_or(u64::MAX).min(told.next);
         fates.present = told.uncollected.within(known).collect::<Ranges>().intersection(&undelivered);
         fates.present = fates.present.difference(&told.skipped).difference(&told.collected);
+        // Overdue mail can be checked only until the last of its run has settled.
+        for run in told.trail.iter().flat_map(Trail::runs) {
+            if [&fates.present, &fates.collected, &fates.lost].iter().any(|it| it.contains(run.last)) {
+                let untold = undelivered.within(run.start..run.last).collect::<Ranges>();
+                fates.present.insert_all(&untold.difference(&told.skipped).difference(&told.collected));
+            }
+        }
         let mut effect = self.record(cx, told, &fates);
         self.prove_order(cx, told, &mut effect);
         self.heal_by_mailbox(cx, told);

@@ -2,12 +2,25 @@
 
 use super::Queue;
 use crate::conversation::context::Context;
-use crate::store::Authors;
+use crate::store::{Authors, Command, Evidence};
 use crate::wire::QueueAck;
 use crate::{Ranges, Warning};
 use std::borrow::Cow;
 
 impl Queue {
+    /// Only the store has the digests. If it fails a message instead, the queue hears that it was withdrawn.
+    pub(super) fn settle_arrived(&self, cx: &mut Context, ack: &QueueAck, arrived: &Ranges, collected_from: u64) {
+        let mut positions = arrived.difference(&self.rows.delivered);
+        if self.id.stream.is_of_parcels() {
+            positions = positions.within(0..collected_from).collect();
+        }
+        if !positions.is_empty() {
+            let may_lack_rows = cx.lineage.may_lack_mail_of(self.id.incarnation);
+            let evidence = Evidence { trail: ack.trail.clone().unwrap_or_default(), may_lack_rows };
+            cx.apply(Command::SettleArrived { queue: self.id, positions, collected_from, evidence });
+        }
+    }
+
     /// If the recipient has had another's mail under this incarnation's ids, nobody knows which of them were this
     /// office's. The ack then says of all that had yet to be delivered that it was skipped, and may have arrived.
     pub(super) fn discount_impostors<'a>(&mut self, cx: &mut Context, ack: &'a QueueAck) -> Cow<'a, QueueAck> {

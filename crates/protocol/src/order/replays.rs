@@ -1,0 +1,40 @@
+//! A mailbox can hand a parcel over again once the run that opened it has been undone. A rollback that the relays notice
+//! voids the parcel. If they no longer remember the office, all that was sealed until then may be such a replay.
+
+use crate::Time;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Replays {
+    /// The network time of its last start that the relays had forgotten it by. `Time::MAX` until that is heard.
+    until: Option<Time>,
+    stored: Option<Time>,
+    is_living_forgotten: bool,
+}
+
+impl Replays {
+    pub fn new(stored: Option<Time>) -> Self {
+        Self { until: stored, stored, is_living_forgotten: false }
+    }
+
+    pub fn may_include(&self, sealed_at: Option<Time>) -> bool {
+        self.until.is_some() && sealed_at <= self.until
+    }
+
+    pub fn advance(&mut self, is_forgotten: bool, network_time: Option<Time>) {
+        if is_forgotten && !std::mem::replace(&mut self.is_living_forgotten, true) {
+            self.until = Some(Time::MAX);
+        }
+        if self.until == Some(Time::MAX) {
+            self.until = network_time.or(self.until);
+        }
+    }
+
+    pub fn take_unstored(&mut self) -> Option<Time> {
+        self.until.filter(|until| self.stored.replace(*until) != Some(*until))
+    }
+
+    /// By another member. One that has yet to hear the time leaves that to this one.
+    pub fn on_stored(&mut self, stored: Option<Time>) {
+        (self.until, self.stored) = (self.until.max(stored), stored);
+    }
+}

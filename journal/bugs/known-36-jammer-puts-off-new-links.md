@@ -18,7 +18,10 @@ loss of that operator.
 
 **How it shows.** A relay writes junk to an office at five times its downlink of 400 kbit/s, and other mail waits for as long as that goes on.
 
-**Test.** The simulator's `a_jammer_that_ignores_a_mute_does_not_bury_a_thin_line`, which is expected to fail.
+**Test.** The simulator's `a_jammer_that_ignores_a_mute_does_not_bury_a_thin_line`.
 
-**Why it is open.** No fix was built. The office could shut the relay out, as it does one that floods it with answers. But an honest relay also delivers muted frames: those that were queued, which on such a link takes tens of seconds, and those whose
+**Why it stayed open.** The office could shut the relay out, as it does one that floods it with answers. But an honest relay also delivers muted frames: those that were queued, which on such a link takes tens of seconds, and those whose
 mute it has forgotten from a full table, which a stolen office can bring about. Shutting those out would hand the thief the office's links. And the jammer knows the office's address, so it can fill the line with no link at all.
+
+**Fix.** An office with a thin downlink shuts a relay out for a minute once that has delivered two seconds of junk, and at least 192 KiB, after a mute. An honest relay with so much junk queued is of no use either, and closing
+its link empties that queue. No more are shut out at once than there are jammers. **Cost.** A thief can thus silence six honest relays of a thin office. Packets that come by no link are still beyond it.

@@ -1,6 +1,6 @@
 # A downlink that slows sharply can bring no mail for minutes
 
-**Open.** Found by an independent tester (a model). 0.6.0 has it too.
+Found by an independent tester (a model). 0.6.0 has it too.
 
 **Promise.** An office's rates are "measured" (docs/operations.md), and fall when pongs are late (docs/internals/links.md). The list of waits does not have this one.
 
@@ -9,10 +9,10 @@
 **How it shows.** The line stays full, and in about half of the runs next to no report of 200 KB arrives for 90 s. The longest that we saw was 130 s. A line that is as thin from the start brings 19 a minute.
 Nothing is lost. With 100 KB of queue, and in the other runs, mail moves again after 30 to 40 s. All runs were on a busy machine.
 
-**Cause.** Only partly traced. About 4 MB leave in the first 10 s, which takes the line half a minute. The office's live links fall from 96 to under 50. Its sender then rescues mail, about 20 times, so more shares join those that are queued.
-By reading, `Downlink::review` in `crates/protocol/src/link_manager/rates/downlink.rs` takes no lossy round for a full link, and behind a short queue most rounds are lossy.
+**Cause.** Pings were spaced by bytes, for the old rate, so the first round after the fall ended 10 to 13 s later. About 4 MB leave in the first 10 s, which takes the line half a minute. The office's live links fall from 96 to under 50. Its sender then rescues mail, about 20 times, so more shares join those that are queued.
+And `Downlink::review` in `crates/protocol/src/link_manager/rates/downlink.rs` takes no lossy round for a full link, and behind a short queue most rounds are lossy.
 
-**Fix to try.** Let lossy rounds that last for seconds bring the rate down to what arrives. Rescue nothing while the recipient's line is full.
+**Fix.** While under a quarter of the proven rate arrives and pongs are late, a ping goes every 60 ms. Lossy rounds that last, with under half of the rate arriving, count as a full link. We had blamed only the lossy rounds, until a trace of the rounds showed the gap.
 
 **Test.** `slowed_downlink_stops_mail.py`
 

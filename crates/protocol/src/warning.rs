@@ -47,7 +47,7 @@ pub enum Warning {
          its key has just changed, or is stolen"
     )]
     JunkFlood(OfficeName),
-    #[error("the relay at slot {0} floods this office with answers that it never asked for, and is shut out for now")]
+    #[error("the relay at slot {0} floods this office with frames that it never asked for, and is shut out for now")]
     RelayShunned(Slot),
     #[error("this office's store is new, and takes the place of one that was lost, with any mail that only it held")]
     StoreReplaced,

@@ -50,9 +50,7 @@ fn a_jammer_that_replays_old_frames_has_no_honest_sender_muted() {
     assert_read_within(&mut sim, row, seconds(45));
 }
 
-/// An open bug. A mute is only a request, and the link is not closed.
 #[test]
-#[should_panic(expected = "the jammer's flood held it up")]
 fn a_jammer_that_ignores_a_mute_does_not_bury_a_thin_line() {
     let wait_beside = |frames_a_tick| {
         let mut workload = uniform_workload(12, 72, 3);

@@ -90,6 +90,8 @@ struct Window {
     tallies: BTreeMap<(OfficeId, Kind), Tally>,
     lanes: BTreeMap<(OfficeId, Slot, Option<Slot>), u64>,
     forgeable_bytes: u64,
+    /// What each relay has delivered of them since it was asked to mute a lane.
+    despite_mutes: BTreeMap<Slot, u64>,
     /// The most that has arrived in a second. Junk passes it only by lasting, however fast the link is.
     peak_bytes: u64,
     /// It costs a frame on every link.
@@ -227,6 +229,18 @@ impl Floods {
         if is_own || self.window.forgeable_bytes > flood {
             self.mute_lane(now, links, junk, is_own);
         }
+    }
+
+    /// For the same frame. Returns whether its relay alone has filled a thin downlink for seconds, despite a mute. It is a
+    /// jammer or has a long queue of junk, and only closing its link ends either.
+    pub fn buries_downlink(&mut self, junk: Junk, downlink_kbit_s: Option<u32>) -> bool {
+        let second = downlink_kbit_s.map(|kbit_s| u64::from(kbit_s) * 125).filter(|bytes| *bytes <= shedding::THIN);
+        let Some(second) = second.filter(|_| self.window.muted_lanes.contains_key(&junk.back.first)) else {
+            return false;
+        };
+        let bytes = self.window.despite_mutes.entry(junk.back.first).or_default();
+        *bytes += junk.bytes;
+        *bytes > (2 * second).max(3 * crate::MAX_FRAME as u64)
     }
 
     /// No body that begins with this byte can be read here, so if a source floods with them, the relays drop all.

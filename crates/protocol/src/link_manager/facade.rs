@@ -335,6 +335,12 @@ impl LinkManager {
     pub fn note_useless(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
         let (junk, downlink_kbit_s) = (Junk { from, back, bytes: cost_on_link(len) as u64 }, self.downlink_kbit_s());
         self.guards.floods().note_forgeable(now, &mut self.links, junk, downlink_kbit_s);
+        if self.guards.floods().buries_downlink(junk, downlink_kbit_s)
+            && self.table.may_shun(&self.links)
+            && let Some(link) = self.table.live_link(back.first)
+        {
+            self.table.shun(now, back.first, link, &mut self.links);
+        }
     }
 
     pub fn note_unknown_kind(&mut self, from: OfficeId, kind: u8) {

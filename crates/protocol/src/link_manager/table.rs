@@ -240,10 +240,17 @@ impl LinkTable {
     pub fn on_guess(&mut self, now: Time, slot: Slot, link: LinkId, links: &mut Links) {
         let Some(entry) = self.slots.get_mut(&slot) else { return };
         self.is_outdated |= !std::mem::replace(&mut entry.guesses, true);
-        if entry.guess_limit.take(now, links.tuning().rare_frames) {
-            return;
+        if !entry.guess_limit.take(now, links.tuning().rare_frames) {
+            self.shun(now, slot, link, links);
         }
-        if self.iter().filter(|(_, entry)| entry.shunned_until.is_some()).count() < links.jammers() {
+    }
+
+    pub fn may_shun(&self, links: &Links) -> bool {
+        self.iter().filter(|(_, entry)| entry.shunned_until.is_some()).count() < links.jammers()
+    }
+
+    pub fn shun(&mut self, now: Time, slot: Slot, link: LinkId, links: &mut Links) {
+        if self.may_shun(links) {
             self.change(slot, |entry| entry.shunned_until = Some(now + links.tuning().floods.shun));
             self.slot_on.remove(&link);
         }

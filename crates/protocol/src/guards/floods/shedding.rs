@@ -9,7 +9,7 @@ use crate::Time;
 use crate::links::Links;
 
 /// A link is thin if it carries no more bytes a second, and so takes 2 s over a stranger's first window.
-const THIN: u64 = 192 << 10;
+pub(super) const THIN: u64 = 192 << 10;
 
 #[derive(Default)]
 pub(super) struct Shedding {

@@ -1,4 +1,3 @@
-# Expected to fail at times: a note was taken
 """docs/store.md: incoming mail stops at 128 MiB of free disk.
 
 Another program leaves 130 MiB while part of a file's piece is there. A note of 3 MiB then comes.

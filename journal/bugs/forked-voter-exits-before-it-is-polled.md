@@ -1,0 +1,13 @@
+# A forked voter exits, and says that the others go on, while they wait for it
+
+**Open.** Found by an independent tester (a model) in 0.7.0.
+
+**Promise.** Its last line says: "leave the others as they are: they go on with the mail that they have".
+
+**How it shows.** Two of three members go back to snapshots from which the third has forked. It exits, and one or both of the others wait for it, so the office does not serve. 0.6.0 does the same.
+
+**Cause.** As for [a learner](forked-learner-exits-before-it-is-polled.md): `start::run` (crates/group/src/member/start.rs) ends on its first verdict, while the others still wait 3.6 s for calls.
+
+**Fix to try.** Have it answer as an empty member until most voters run.
+
+**Test.** `members/forked_voter_exits_before_it_is_polled.py`

@@ -1,0 +1,13 @@
+# An upgrade of members that fails for lack of room leaves neither version able to start
+
+**Open.** Found by an independent tester (a model) in 0.7.0.
+
+**Promise.** The first start "needs as much free disk as `store.db` takes, and changes nothing without it" (CHANGELOG.md, docs/store.md).
+
+**How it shows.** Members of 0.6 lose power, and are upgraded on nearly full disks. All exit with "No space left". 0.6 then exits at all three: "a later version wrote this log". With room, 0.7 starts and has the mail. 0.6.0 does the same to one member of 0.5.
+
+**Cause.** `agree_to_upgrade` (crates/group/src/upgrade.rs) rewrites the log with `earlier::keep` before anything has looked for room for the store's copy.
+
+**Fix to try.** Check for that room before a member answers any poll.
+
+**Test.** `upgrades/upgrade_without_room_bars_the_way_back.py`

@@ -9,6 +9,10 @@ use splitmesh_roster::{PublicKey, RelayEntry, Roster};
 
 pub fn run(mut signatory: Signatory, name_or_key: &str, is_banned: bool) -> Result<Report> {
     let (slot, RelayEntry { name, key, .. }) = find(&signatory.roster, name_or_key)?;
+    ensure!(
+        !signatory.roster.has_undecided_ban(),
+        "nothing was signed. The old key has lifted a ban since the root's draft: finish `delegate take-over` first"
+    );
     let mut keys = Vec::from_iter(signatory.roster.listed_bans().map(|(_, key)| key).filter(|listed| *listed != key));
     keys.extend(is_banned.then_some(key));
     let update = signatory.roster.sign_bans(&signatory.identity, keys)?;

@@ -179,8 +179,17 @@ impl TakeOver {
                           `--adopt-all`. `--drop-rest` closes the handover without the others.";
             report.lines.push(advice.into());
         }
+        report.lines.extend(ignored_bans(&signatory.roster).filter(|_| signer == Signer::Delegate));
         signatory.hand_out(report)
     }
+}
+
+/// A ban that the old key has lifted may have made room for a later one.
+fn ignored_bans(roster: &Roster) -> Option<String> {
+    let banned = roster.banned();
+    let ignored = roster.listed_bans().filter(|(slot, _)| !banned.contains(slot));
+    let names = Vec::from_iter(ignored.filter_map(|(slot, _)| Some(roster.relay(slot)?.name.clone())));
+    (!names.is_empty()).then(|| format!("Offices ignore these bans, which are past the limit: {}.", some_of(&names)))
 }
 
 fn list(report: &mut Report, field: &str, heading: &str, grants: &[Grant]) {

@@ -72,6 +72,11 @@ impl Roster {
         })
     }
 
+    /// Whether a retired key has lifted a ban, and the new key has yet to decide on that. Any list of its own would.
+    pub fn has_undecided_ban(&self) -> bool {
+        self.unadopted_bans().any(|(_, is_lifted)| is_lifted)
+    }
+
     /// The latest list, unless its key has no more say.
     pub(crate) fn bans(&self) -> Option<&SignedBans> {
         self.bans.as_ref().filter(|signed| self.may_ban(signed.body.epoch))

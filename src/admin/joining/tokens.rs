@@ -85,14 +85,16 @@ impl Records {
 
     pub fn read(signatory: &Signatory) -> Result<Self> {
         let (mut records, roster) = (Self::as_saved(signatory.dir())?, &signatory.roster);
-        let (bans, mut has_new_bans) = (BTreeSet::from_iter(roster.banned_keys()), false);
+        let (bans, mut have_bans_changed) = (BTreeSet::from_iter(roster.banned_keys()), false);
         for Record { relays, banned, .. } in records.0.values_mut() {
-            relays.iter().filter(|key| bans.contains(key)).for_each(|key| has_new_bans |= banned.insert(*key));
+            let before = banned.clone();
+            banned.extend(relays.iter().filter(|key| bans.contains(key)));
             banned.retain(|key| bans.contains(key) || roster.member(key).is_none());
+            have_bans_changed |= *banned != before;
             relays.retain(|key| roster.member(key).is_some());
         }
         // The roster forgets the ban of a relay that has left.
-        if has_new_bans {
+        if have_bans_changed {
             records.save(signatory)?;
         }
         Ok(records)

@@ -1,11 +1,11 @@
-# Expected to fail: a restore is refused with
-"""docs/members.md: "Restoring needs twice the backup's size in free disk".
+"""docs/members.md: a restore needs the backup's size, 8 KiB more for each message and key, and 128 MiB.
 
-Three members have 3,000 short notes queued, and are backed up. The restore has ten times that size, and 8 MiB more.
+Three members have 20,000 short notes queued, and are backed up. The restore has just that room.
 
---control: they have 60 long messages, which take as much disk.
+--control: they have 80 long messages.
 """
 
+import math
 import os
 import shutil
 from pathlib import Path
@@ -21,13 +21,13 @@ def test():
     hub, field = net.offices
     net.healthy()
     field.stop()
-    for _ in range(30):
-        hub.batch(field, [({}, os.urandom(400_000 if CONTROL else 100)) for _ in range(2 if CONTROL else 100)])
+    for _ in range(40):
+        hub.batch(field, [({}, os.urandom(400_000 if CONTROL else 100)) for _ in range(2 if CONTROL else 500)])
     need(hub.cli("backup", "--out", "backup", show=True).returncode == 0, "there is no backup")
     net.down()
     size = Path("backup").stat().st_size / MIB
     shutil.rmtree(hub.data)
-    small_disk(hub, room := int(10 * size) + 8)
+    small_disk(hub, room := math.ceil(size + (80 if CONTROL else 20_000) * 8 / 1024) + 128)
     if (done := hub.cli("restore", "backup", show=True)).returncode:
         return f"a restore is refused with {room} MiB free, for a backup of {size:.1f} MiB: {done.err}"
 

@@ -1,4 +1,3 @@
-# Expected to fail: and not the jammer north-1
 """docs/jammers.md: "Bans outlast a rotation of the delegate's key".
 
 While a rotation's draft is with the root, the delegate lifts one ban to make room for another. The new key bans a third
@@ -32,12 +31,14 @@ def test():
     # It may be refused until the take-over.
     CONTROL or net.cli("delegate", "ban", "--dir", "new-delegate", "south-0", "--office", "HQ", must=False, show=True)
     take_over = "delegate", "take-over", "--dir", "new-delegate", "--office", "HQ"
-    net.cli(*take_over, show=True)
+    listing = net.cli(*take_over, show=True).out
     need(net.json(*take_over, "--adopt-all")["closed"], "the handover is not closed")
     ban("south-0", by="new-delegate")
     banned = [it["name"] for it in net.json("fleet", "--relays", "--dir", "HQ")["relays"] if it["banned"]]
     if banned != ["north-1", "south-0"]:
         return f"offices shun {banned}, and not the jammer north-1"
+    if "past the limit: north-1" not in listing:
+        return "`take-over` did not name the ban that offices ignored meanwhile"
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail: a ban that was lifted suspends the token
 """`--remove` ends a ban (docs/jammers.md), and with it the suspension of the relay's join token.
 
 A host that joined by itself is banned, and the ban is lifted. `operator token --list` shows each change. Later its slot

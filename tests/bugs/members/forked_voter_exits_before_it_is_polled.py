@@ -1,4 +1,3 @@
-# Expected to fail: the others wait for it
 """A member whose history has forked from the others' exits, and says: "they go on with the mail that they have".
 
 Two of three members go back to snapshots from which the third's history has forked. The third is running when they

@@ -1,4 +1,3 @@
-# Expected to fail: the sound member has lost a key
 """docs/members.md: at an upgrade, "A member whose database turns out to be damaged copies a sound one".
 
 Three members of 0.6 lose power. The first two each have a bad bit, in the rows of two different idempotency keys.

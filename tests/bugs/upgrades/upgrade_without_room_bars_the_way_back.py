@@ -1,4 +1,3 @@
-# Expected to fail: the earlier version no longer starts
 """CHANGELOG.md: the first start "needs as much free disk as `store.db` takes, and changes nothing without it".
 
 Members of 0.6 lose power, and are upgraded with too little room, so all exit. 0.6 must then serve their mail again.

@@ -68,7 +68,8 @@ fn fullness(db: &Database) -> Result<Fullness> {
 }
 
 impl Store {
-    /// Looks at the store in `dir`, and changes nothing but a bad block that it can mend.
+    /// Looks at the store in `dir`, and changes nothing but a bad block that it can mend. It fails if an upgrade
+    /// would lack room, since the members change their logs before they copy their stores.
     pub fn awaits_upgrade(dir: &Path, key: &DiskKey) -> Result<Option<EarlierReplica>> {
         rebuild::resume(dir)?;
         if !crate::recover::has_database(dir)? {
@@ -82,8 +83,25 @@ impl Store {
             return Ok(None);
         }
         let db = Database::unlock(db, key)?;
+        // Damage is for later steps to judge.
+        if lacks_room_to_upgrade(&db, dir).unwrap_or(false) {
+            return Err(std::io::Error::from_raw_os_error(libc::ENOSPC).into());
+        }
         Ok(Some(EarlierReplica { checkpoint: upgrade::checkpoint(&db)?, outbox: fullness(&db).ok() }))
     }
+}
+
+/// The database and the log are copied, and the lists of mail once more.
+fn lacks_room_to_upgrade(db: &Database, dir: &Path) -> Result<bool> {
+    let sql = "SELECT (page_count - freelist_count) * page_size
+            + (SELECT coalesce(sum(length(row)), 0) FROM sent) + (SELECT coalesce(sum(length(row)), 0) FROM inbox)
+        FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
+    let mut needed = db.query_row(sql, [], |row| row.get::<_, i64>(0))? as u64;
+    for segment in rebuild::entries(&folder(dir))? {
+        needed += segment.metadata()?.len();
+    }
+    let disk = rustix::fs::statvfs(dir).map_err(std::io::Error::from)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize) < needed)
 }
 
 pub(crate) fn erase(dir: &Path) -> Result<()> {

@@ -1,6 +1,6 @@
 # A ban by the new key before its take-over frees another jammer
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** "Bans outlast a rotation of the delegate's key" (docs/jammers.md), and `take-over` lists those that the old key has lifted.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `ban::run` (src/admin/ban.rs) signs `listed_bans`, the union of the pin and the old key's list. That replaces the old list, so `unadopted_bans` is empty. It is a gap in [the earlier fix](rotation-revives-a-lifted-ban.md).
 
-**Fix to try.** Refuse `ban` while a lifted ban waits, and have both commands name each listed ban that is past the limit.
+**Fix.** `ban` is refused while a lifted ban waits, and `take-over` names each ban that is past the limit.
+
+**Cost.** The new key must then take over before it bans.
+
+**What is left.** From the rotation until the take-over, offices still ignore the later ban. To let it displace a pinned one would let a thief of the retired key free jammers.
 
 **Test.** `jammers/ban_before_take_over_frees_a_jammer.py`

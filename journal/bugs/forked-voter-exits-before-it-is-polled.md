@@ -1,6 +1,6 @@
 # A forked voter exits, and says that the others go on, while they wait for it
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** Its last line says: "leave the others as they are: they go on with the mail that they have".
 
@@ -8,6 +8,6 @@
 
 **Cause.** As for [a learner](forked-learner-exits-before-it-is-polled.md): `start::run` (crates/group/src/member/start.rs) ends on its first verdict, while the others still wait 3.6 s for calls.
 
-**Fix to try.** Have it answer as an empty member until most voters run.
+**Fix.** It answers polls until most voters run, and they leave its history out of their verdict (e60e3b29).
 
 **Test.** `members/forked_voter_exits_before_it_is_polled.py`

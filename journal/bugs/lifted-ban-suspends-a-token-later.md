@@ -1,6 +1,6 @@
 # A ban that was lifted suspends a join token once its relay has left
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** `--remove` ends a ban (docs/jammers.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Records::read` (src/admin/joining/tokens.rs) saves a new ban, but drops a lifted one only in memory. Once the relay has left the roster, the saved ban counts again.
 
-**Fix to try.** Save after either change.
+**Fix.** It saves after either change.
 
 **Test.** `jammers/lifted_ban_suspends_a_token_later.py`

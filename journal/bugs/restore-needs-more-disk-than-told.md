@@ -1,6 +1,6 @@
 # Restoring members' short mail needs many times the disk that the guide says
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** "Restoring needs twice the backup's size in free disk" (docs/members.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** A backup has neither padding nor the parity of short mail. `unpack` gives each body whole blocks and its parity, 8 KiB at least, and `rekey` copies them all.
 
-**Fix to try.** Unpack a backup that will be rebuilt without padding, and have `backup` and a failed `restore` say how much room it takes.
+**Fix.** Only a successor's restore copies the bodies. Otherwise the first start [moves them within their file](repaired-lone-member-needs-twice-its-disk.md). The guide now counts the 8 KiB that each message takes in any store.
+
+The script first gave ten times the backup's size, in which that store cannot lie at all. It now gives just what the guide says, to 20,000 notes, and fails with the second copy. `killed_restore_revives_token` killed the restore in that copy, and now does so just before it removes `member.toml`.
 
 **Test.** `backups/restore_needs_more_disk_than_told.py`

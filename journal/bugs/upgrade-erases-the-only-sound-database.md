@@ -1,6 +1,6 @@
 # After a power cut, an upgrade replaces the only sound database by a damaged one
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** "A member whose database turns out to be damaged copies a sound one" (docs/members.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** With most voters flawed, `plan` (crates/group/src/member/process/upgrade_plan.rs) gives the log's end to the lowest id. The sound member stands by, and is marked salvaged just as the damaged are. `last_resort::is_own` then breaks the tie by id too. Standing by came after 0.6.0.
 
-**Fix to try.** Prefer a sound member among equal logs, in both places.
+**Fix.** Among equal logs, `plan` prefers a sound member (e60e3b29).
 
 **Test.** `upgrades/upgrade_erases_the_only_sound_database.py`

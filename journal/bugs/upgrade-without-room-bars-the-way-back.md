@@ -1,6 +1,6 @@
 # An upgrade of members that fails for lack of room leaves neither version able to start
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** The first start "needs as much free disk as `store.db` takes, and changes nothing without it" (CHANGELOG.md, docs/store.md).
 
@@ -8,6 +8,10 @@
 
 **Cause.** `agree_to_upgrade` (crates/group/src/upgrade.rs) rewrites the log with `earlier::keep` before anything has looked for room for the store's copy.
 
-**Fix to try.** Check for that room before a member answers any poll.
+**Fix.** A member looks for room before it answers any poll: for the database's pages in use, its lists of mail once more, and its log. Without that it exits, and the others wait unchanged. Fifteen runs with 2 to 12 MiB free each either upgraded or could go back.
+
+**Cost.** A member needs room for its log too.
+
+**What is left.** It is an estimate, and another program can take the room after the look. Free some, and start 0.7 again.
 
 **Test.** `upgrades/upgrade_without_room_bars_the_way_back.py`

@@ -1,9 +1,8 @@
-"""A `restore` at a lone member is cut off while it rebuilds, and the machine starts the office again, as systemd does
+"""A `restore` at a lone member is killed before its end, and the machine starts the office again, as systemd does
 after a power cut. It serves the backup as a member, with the tokens that have since been revoked. --control: the
 restore ends.
 """
 
-from rig.disks import faulty
 from rig.network import Network
 from rig.program import cli, must
 from rig.verdict import CONTROL, need, run, until, within
@@ -22,9 +21,10 @@ def test():
     must("token", "revoke", "--dir", hub.dir, "stolen")
     hub.stop()
     (hub.data).rename(hub.dir / "data.old")
-    cut_off = {} if CONTROL else faulty(hub.dir, at=1, kind="kill", only="data/restoring/rebuilt/bodies")
-    restored = cli("restore", "--dir", hub.dir, net.home / "backup", **cut_off)
-    need((restored.returncode == 0) == CONTROL, f"the restore exited {restored.returncode}")
+    # The backup's database is whole by then, and the folder is still a member's.
+    killer = "strace", "-f", "-P", hub.dir / "member.toml", "-e", "inject=/^unlink:error=EIO:signal=KILL"
+    restored = cli("restore", "--dir", hub.dir, net.home / "backup", prefix=() if CONTROL else killer)
+    need(restored.returncode == (0 if CONTROL else -9), f"the restore exited {restored.returncode}")
     process = hub.launch()
     within(lambda: process.poll() is not None or hub.serves(), 20)
     if (got := stolen.call("GET", f"/v1/inbox/{id}"))[0] == 200:

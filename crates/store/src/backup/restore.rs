@@ -94,9 +94,9 @@ fn build(
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
     history::reindex(&db)?;
     db.release_leases()?;
-    let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
     new.finish(db.into_connection())?;
-    needs_rebuilding.then(|| rekey(dir, owner, key, recovery_key.unwrap_or(key))).transpose().map(|_| tokens)
+    // The first start moves what a members' catalog lists into plain rows.
+    recovery_key.map(|former| rekey(dir, owner, key, former)).transpose().map(|_| tokens)
 }
 
 fn check_colophon(db: &Database, colophon: Option<(Vec<u8>, blake3::Hash)>) -> Result<Option<Vec<String>>> {

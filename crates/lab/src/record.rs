@@ -127,4 +127,6 @@ pub struct RunFacts {
     pub crashes: Vec<String>,
     /// Offices that started again after a crash that the workload does not list, and when.
     pub unplanned_starts: Vec<(String, f64)>,
+    /// The simulator can also lose frames and spoil disks. Its own checker judges whether a rescue was needed.
+    pub has_unlisted_faults: bool,
 }

@@ -101,7 +101,8 @@ impl History {
             }
             _ => false,
         });
-        let is_calm = is_calm && run.crashes.is_empty() && run.unplanned_starts.is_empty() && !run.taps_incomplete;
+        let has_lost_nodes = !run.crashes.is_empty() || !run.unplanned_starts.is_empty() || run.taps_incomplete;
+        let is_calm = is_calm && !has_lost_nodes && !run.has_unlisted_faults;
         Self { offices, loses_frames, only_jammers: is_calm.then_some(jammers.len()) }
     }
 

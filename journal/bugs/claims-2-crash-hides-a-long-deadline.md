@@ -32,3 +32,6 @@ But three of the simulator's tests failed: `held_mail_costs_little_more_than_an_
 
 **Not built.** The relays could keep the time of that news for the next start. But a kill at once can beat that news, and it leaves only every 30 s.
 And a running machine that is rolled back can accept other mail under the same count, which would then fail early.
+
+**Tried again.** All mail but parcels asked for its stamp at once, unless the office's budget was spent. `the_seeds_that_held_up_a_healthy_pair_keep_the_bound` then passed.
+`a_roll_call_on_shared_processors_drains_and_leaves_the_hub_as_it_was` still failed, and its cause was not traced. The test of bytes was not run to its end.

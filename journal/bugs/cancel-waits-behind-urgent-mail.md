@@ -1,6 +1,6 @@
 # A cancel waits behind a large urgent message
 
-**Open.** Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too.
+Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too.
 
 **Promise.** "A cancel has the mailbox erase the message. Keep the sender on for a few seconds after it" (docs/mailboxes.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** Tombstones are urgent, and the transfers of one priority leave in turn.
 
-**Fix to try.** Put the transfers of notes before the others.
+**Fix.** An office's own notes are launched first, and their transfers pass the others.
+
+**Cost.** Urgent mail waits for receipts and rejections too, which are paced. A queue that has had other offices' notes keeps its turn, or one stolen office could hold up a mailbox's urgent mail.
 
 **Test.** `mailboxes/cancel_waits_behind_urgent_mail.py`

@@ -75,6 +75,11 @@ impl Disk {
         self.free < 2 * self.reserve
     }
 
+    /// Tombstones may take of the database's room, down to half of its ballast.
+    pub(crate) fn can_cancel(self, bytes: u64) -> bool {
+        self.free >= bytes + self.reserve / 64
+    }
+
     /// Unused space at the end of the file of bodies that is kept for the next messages.
     pub(crate) fn spare_to_keep(self) -> u64 {
         self.reserve / 2

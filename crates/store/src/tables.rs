@@ -118,6 +118,13 @@ impl Tables for Commit<'_> {
         self.store.key_size.room_for(bytes)
     }
 
+    fn take_room_to_cancel(&mut self, bytes: u64, later: u64) -> Result<bool> {
+        // Each blob is rounded up to whole blocks.
+        let (bytes, later) = (2 * bytes, 2 * later);
+        let fits = self.stall.is_none() && self.store.file.disk(self.totals.space)?.can_cancel(bytes + later);
+        Ok(self.store.bodies().filter(|_| fits).map(|bodies| bodies.let_grow_by(bytes)).is_some())
+    }
+
     fn room_to_send(&mut self) -> Result<u64> {
         if self.stall.is_some() || self.store.is_replica() {
             return Ok(if self.stall.is_some() { 0 } else { u64::MAX });

@@ -1,4 +1,3 @@
-# Expected to fail: a collected note reads
 """Promise: "Mail arrives in the recipient's next shift, and its sender hears of that in its own next"
 (docs/mailboxes.md).
 

@@ -1,4 +1,3 @@
-# Expected to fail: the cancelled report came
 """Promise: "A cancel has the mailbox erase the message. Keep the sender on for a few seconds after it"
 (docs/mailboxes.md).
 

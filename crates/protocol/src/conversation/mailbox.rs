@@ -6,7 +6,7 @@ use super::state::{Announcement, Conversation, Needs};
 use crate::ids::short_hash;
 use crate::mailbox::{Address, Keyring, Opened, Outcome, SealedMail, parcel_for};
 use crate::store::{Command, GivenKey, Handling, Incoming, ParcelWord};
-use crate::{StoreId, Stream, Time, Warning};
+use crate::{QueueId, StoreId, Stream, Time, Warning};
 use bytes::Bytes;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
@@ -110,8 +110,12 @@ impl Conversation {
         let is_away = self.may_be_away(cx);
         let mailbox = cx.links.roster().mailbox(cx.lineage.office).map(|named| named.office());
         if let Some(mailbox) = mailbox.filter(|id| is_away && *id != cx.peer && !message.stream.is_of_parcels()) {
-            self.receiver.tell_by_mailbox(cx, message, mailbox);
+            self.receiver.tell_by_mailbox(cx, message.queue(), message.position, mailbox);
         }
+    }
+
+    pub fn tell_again(&mut self, cx: &Context, queue: QueueId, mailbox: OfficeId) {
+        self.receiver.tell_by_mailbox(cx, queue, 0, mailbox);
     }
 
     /// The relay at the start of `back` says that the peer is not linked to it. Returns whether that is news.

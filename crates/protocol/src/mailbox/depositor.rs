@@ -58,7 +58,10 @@ enum Stage {
     Loading(u64),
     Sealing(u64, Vec<(Stream, Original)>),
     /// Until this command is durable.
-    Storing(u64),
+    Storing {
+        command: u64,
+        has_tombstones: bool,
+    },
 }
 
 /// How far a sender has got with depositing one recipient's mail.
@@ -98,7 +101,7 @@ impl Depositor {
         if let Some(depositor) = own {
             match depositor.stage {
                 Stage::Idle => {}
-                Stage::Storing(command) if command <= cx.durable => depositor.stage = Stage::Idle,
+                Stage::Storing { command, .. } if command <= cx.durable => depositor.stage = Stage::Idle,
                 _ => return (Time::MAX, SealingTurn::InUse),
             }
         }
@@ -155,7 +158,11 @@ impl Depositor {
         (Time::MAX, if matches!(self.stage, Stage::Idle) { SealingTurn::Unwanted } else { SealingTurn::InUse })
     }
 
-    fn seal_notes(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys, notes: Vec<SealedHeader>) {
+    /// Tombstones go by themselves, since a full disk takes nothing else.
+    fn seal_notes(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys, mut notes: Vec<SealedHeader>) {
+        if notes.iter().any(|note| note.item != Item::Inquiry) {
+            notes.retain(|note| note.item != Item::Inquiry);
+        }
         let empty = Content { envelope: Envelope::default(), body: Bytes::new() };
         self.seal(cx, outbox, keys, notes.into_iter().map(|header| (header, empty.clone(), None)).collect());
     }
@@ -368,7 +375,8 @@ impl Depositor {
         }
         let draft = |(&(stream, original), body)| (parcel_for(cx, mailbox, stream, body), original);
         let command = Command::Deposit(cx.peer, parcels.iter().zip(bodies).map(draft).collect());
-        self.stage = Stage::Storing(cx.apply(command));
+        let has_tombstones = parcels.iter().any(|(stream, _)| *stream == Stream::of_notes());
+        self.stage = Stage::Storing { command: cx.apply(command), has_tombstones };
     }
 
     pub fn on_deposited(&mut self, cx: &mut Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
@@ -404,7 +412,10 @@ impl Depositor {
             outbox.recall_from(cx, id, position);
         } else {
             self.paused_until = self.paused_until.max(cx.now + cx.tuning.retry_pause);
-            outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
+            outbox.queues_mut().iter_mut().for_each(|queue| match self.stage {
+                Stage::Storing { has_tombstones: true, .. } => queue.ask_again(),
+                _ => queue.is_asked = false,
+            });
         }
     }
 
@@ -440,7 +451,7 @@ impl Depositor {
     }
 
     pub fn awaits_disk(&self) -> bool {
-        matches!(self.stage, Stage::Storing(_))
+        matches!(self.stage, Stage::Storing { .. })
     }
 }
 

@@ -3,7 +3,7 @@
 use super::{Item, NotePace, Receipt, SealedHeader};
 use crate::conversation::Context;
 use crate::order::{Cursors, Due, Need, Pager, Place, QueueKey, Release};
-use crate::store::{CheckedDates, Content, Era, Incoming};
+use crate::store::{CheckedDates, Content, Era};
 use crate::wire::{Control, QueueAck};
 use crate::{Incarnation, MessageId, Stream, Time, Warning};
 use serde::{Deserialize, Serialize};
@@ -182,8 +182,8 @@ impl Opener {
     }
 
     /// The sender may never be online to hear of it directly.
-    pub fn on_collected(&mut self, cx: &Context, cursors: &Cursors, message: &Incoming, mailbox: OfficeId) {
-        self.next_receipt(cx, mailbox).ask(cx, cursors, (message.stream, message.id.incarnation), message.position);
+    pub fn tell_unasked(&mut self, cx: &Context, cursors: &Cursors, from: Place, mailbox: OfficeId) {
+        self.next_receipt(cx, mailbox).ask(cx, cursors, (from.0, from.1), from.2);
     }
 
     fn next_receipt(&mut self, cx: &Context, mailbox: OfficeId) -> &mut NextReceipt {

@@ -134,6 +134,10 @@ impl Lineage {
         self.ended.get(&incarnation).or((incarnation == self.incarnation()).then_some(&self.living))
     }
 
+    pub fn has_just_crashed(&self) -> bool {
+        self.ended.values().max_by_key(|start| start.number).is_some_and(|last| !last.stopped_cleanly)
+    }
+
     /// Its last few ended starts.
     pub(super) fn last_starts(&self) -> impl Iterator<Item = &Start> {
         self.ended.values().filter(|start| start.number + STARTS_COMPARED >= self.living.number)

@@ -28,7 +28,7 @@ pub fn key<T: Tables>(
     exposure: &Exposure,
 ) -> Result<Vec<Change>, T::Error> {
     let disk: u64 = keyings.iter().map(|(_, it)| it.shape.key_len() as u64 + super::PARITY_BYTES).sum();
-    let has_room = disk <= tables.room_to_send()?;
+    let has_room = disk <= tables.room_to_send()? || take_room_for_tombstones(tables, keyings, disk)?;
     let mut keyed = Vec::with_capacity(keyings.len());
     for (nth, (id, keying)) in keyings.iter().enumerate() {
         let Some(mut row) = tables.outgoing(*id)? else { continue };
@@ -50,6 +50,19 @@ pub fn key<T: Tables>(
     let messages = keyed.iter().filter(|(row, _)| counts(row.borrow())).count() as u64;
     tables.insert_keyings(keyed, exposure)?;
     Ok(count_keying(tables, first, messages))
+}
+
+fn take_room_for_tombstones<T: Tables>(
+    tables: &mut T,
+    keyings: &[(MessageId, Keying)],
+    disk: u64,
+) -> Result<bool, T::Error> {
+    for (id, _) in keyings {
+        if tables.outgoing(*id)?.is_some_and(|row| matches!(row.borrow().carriage, Carriage::TombstoneOf(..))) {
+            return tables.take_room_to_cancel(disk, 0);
+        }
+    }
+    Ok(false)
 }
 
 fn count_keying<T: Tables>(tables: &mut T, first: Outgoing, messages: u64) -> Vec<Change> {

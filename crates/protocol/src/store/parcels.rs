@@ -18,6 +18,7 @@ const MAX_SIDE_LINES: usize = 16;
 const MOST_COPIES_KEPT: usize = 2;
 /// A key's size against its message's, on 48 relays. More relays need less.
 const KEY_PERCENT: u64 = 250;
+const MOST_NOTES_ON_A_FULL_DISK: u64 = 16;
 
 /// The outbox's limits do not apply, or a full one could never drain. Few parcels are under way at once.
 pub fn deposit<T: Tables>(
@@ -37,7 +38,7 @@ pub fn deposit<T: Tables>(
         return Ok(first.map(|(queue, position)| Change::Deposited { queue, position, is_held: false }).collect());
     }
     let bytes = parcels.iter().map(|(draft, _)| draft.content.body.len() as u64).sum();
-    if !can_deposit(tables, bytes)? {
+    if !can_deposit(tables, bytes)? && !take_room_to_bury(tables, parcels, bytes)? {
         return Ok(vec![Change::NoRoomToDeposit(peer, places().next())]);
     }
     let oldest = originals.iter().map(|row| row.borrow().order).min();
@@ -69,6 +70,21 @@ fn is_note(parcel: &Draft) -> bool {
 fn can_deposit<T: Tables>(tables: &mut T, bytes: u64) -> Result<bool, T::Error> {
     let keys = room_to_key(bytes + tables.usage().unkeyed_copies());
     Ok(tables.lacks_room(bytes)?.is_none() || bytes + keys <= tables.room_to_send()?)
+}
+
+/// A full disk must not let cancelled mail through. Few tombstones wait at once, since their mailbox may be away.
+fn take_room_to_bury<T: Tables>(
+    tables: &mut T,
+    parcels: &[(Draft, Option<(QueueId, u64)>)],
+    bytes: u64,
+) -> Result<bool, T::Error> {
+    let Some((tombstone, _)) = parcels.first().filter(|(draft, place)| is_note(draft) && place.is_some()) else {
+        return Ok(false);
+    };
+    let notes = tables.backlog(tombstone.to).queues.iter().filter(|((stream, _), _)| *stream == Stream::of_notes());
+    let (waiting, parity) = (notes.map(|(_, it)| it.others).sum::<u64>(), parcels.len() as u64 * super::PARITY_BYTES);
+    Ok(waiting < MOST_NOTES_ON_A_FULL_DISK
+        && tables.take_room_to_cancel(bytes + parity, room_to_key(bytes) + parity)?)
 }
 
 pub fn room_to_key(bytes: u64) -> u64 {

@@ -43,6 +43,10 @@ pub trait Tables {
     }
     /// The bytes that keys and parcels may still take, which is more than new messages may.
     fn room_to_send(&mut self) -> Result<u64, Self::Error>;
+    /// Lets this commit write so many bytes past that, if the disk has them and `later` more.
+    fn take_room_to_cancel(&mut self, _bytes: u64, _later: u64) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
     /// The message that was accepted under an idempotency key, and its fingerprint.
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>, Self::Error>;
 

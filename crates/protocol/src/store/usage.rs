@@ -41,6 +41,10 @@ impl AccountMask {
         self.0 |= 1 << if account <= Account::MAILBOX { account.0 } else { 2 + account.0 % 30 };
     }
 
+    pub fn has_held_mail(self) -> bool {
+        self.meets(Self(1 << Account::MAILBOX.0))
+    }
+
     pub fn meets(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }

@@ -416,6 +416,10 @@ impl Bodies {
     }
 
     /// Call when a write or its sync has failed, or is not wanted, and before releasing its space.
+    pub fn let_grow_by(&mut self, bytes: u64) {
+        self.disk.let_grow_by(bytes);
+    }
+
     pub fn abandon_writes(&mut self) {
         self.writes.abandon();
         self.disk.forget_failed_writes();

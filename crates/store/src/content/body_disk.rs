@@ -23,6 +23,8 @@ pub struct BodyDisk {
     len: u64,
     /// The disk has been seen to have room for a file this long.
     allowed_len: u64,
+    /// How far it may grow past its room, until that is measured afresh.
+    overdraft: u64,
     /// Since it last gave back all that it could.
     has_erased: bool,
     has_holes: bool,
@@ -33,7 +35,7 @@ impl BodyDisk {
         let file = database::open_private(&dir.join(bodies::FILE))?;
         let metadata = file.metadata()?;
         let (len, has_holes) = (metadata.len(), metadata.blocks() * 512 < metadata.len());
-        Ok(Self { len, file: file.into(), allowed_len: 0, has_erased: false, has_holes })
+        Ok(Self { len, file: file.into(), allowed_len: 0, overdraft: 0, has_erased: false, has_holes })
     }
 
     pub fn file(&self) -> &Arc<File> {
@@ -56,15 +58,18 @@ impl BodyDisk {
             let written_len = (&*self.file).seek(SeekFrom::End(0))?;
             self.allowed_len = written_len + self.measure(self.len)?.room_for_bodies();
         }
-        if end > self.len.max(self.allowed_len) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        let excess = end.saturating_sub(self.len.max(self.allowed_len));
+        self.overdraft = self.overdraft.checked_sub(excess).ok_or(io::ErrorKind::StorageFull)?;
         self.len = self.len.max(end);
         Ok(())
     }
 
+    pub fn let_grow_by(&mut self, bytes: u64) {
+        self.overdraft += bytes;
+    }
+
     pub fn measure_room_afresh(&mut self) {
-        self.allowed_len = 0;
+        (self.allowed_len, self.overdraft) = (0, 0);
     }
 
     pub fn forget_failed_writes(&mut self) {

@@ -3,8 +3,7 @@
 use super::Receiver;
 use crate::conversation::context::Context;
 use crate::mailbox::{Outcome, OwedReceipt, Receipt, SealedMail};
-use crate::store::Incoming;
-use crate::{Incarnation, Time};
+use crate::{Incarnation, QueueId, Time};
 use splitmesh_roster::OfficeId;
 
 impl Receiver {
@@ -36,8 +35,13 @@ impl Receiver {
         self.is_offered(incarnation) == Some(true)
     }
 
-    pub fn tell_by_mailbox(&mut self, cx: &Context, collected: &Incoming, mailbox: OfficeId) {
-        self.opener.get_or_insert_default().on_collected(cx, &self.cursors, collected, mailbox);
+    pub fn tell_by_mailbox(&mut self, cx: &Context, queue: QueueId, from: u64, mailbox: OfficeId) {
+        self.opener.get_or_insert_default().tell_unasked(
+            cx,
+            &self.cursors,
+            (queue.stream, queue.incarnation, from),
+            mailbox,
+        );
     }
 
     /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.

@@ -152,7 +152,8 @@ impl Sender {
         // A queue that waits for memory keeps its turn.
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
         let after = self.departures.next_place(queues);
-        waiting.chain(after..queues.len()).chain(0..after).find(may_go)
+        let notes = (0..queues.len()).filter(|at| queues[*at].is_of_own_notes());
+        notes.chain(waiting).chain(after..queues.len()).chain(0..after).find(may_go)
     }
 
     /// A recipient that is crowded or answers late is short of time, and a short train costs as many frames as a full one.
@@ -173,9 +174,8 @@ impl Sender {
         let queue = &self.outbox.queues()[at];
         let is_later = |it: &Transfer| match it.queue == queue.id {
             true => it.positions.first().copied() > queue.next(),
-            false => {
-                it.queue.stream == queue.id.stream && self.outbox.earlier(at).all(|earlier| earlier.id != it.queue)
-            }
+            false if it.queue.stream != queue.id.stream => queue.is_of_own_notes(),
+            false => self.outbox.earlier(at).all(|earlier| earlier.id != it.queue),
         };
         self.transfers.iter().position(is_later).unwrap_or(self.transfers.len())
     }

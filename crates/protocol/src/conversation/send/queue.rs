@@ -11,7 +11,7 @@ use crate::job::Patch;
 use crate::order::QueueKey;
 use crate::store::{CheckedDates, Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
 use crate::wire::{Latest, QueueAck, QueueOffer};
-use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
+use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
@@ -171,6 +171,11 @@ impl Queue {
     /// Something awaits more than collection.
     pub fn has_work(&self) -> bool {
         !self.unresolved.is_empty() || !self.damaged.is_empty()
+    }
+
+    /// They may be tombstones, so they pass even urgent mail. Notes that other offices have left could do so without end.
+    pub fn is_of_own_notes(&self) -> bool {
+        self.id.stream == Stream::of_notes() && !self.rows.accounts.has_held_mail()
     }
 
     pub fn is_resolved(&self) -> bool {

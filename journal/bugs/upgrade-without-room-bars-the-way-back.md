@@ -14,4 +14,4 @@ Found by an independent tester (a model) in 0.7.0.
 
 **What is left.** It is an estimate, and another program can take the room after the look. Free some, and start 0.7 again.
 
-**Test.** `upgrades/upgrade_without_room_bars_the_way_back.py`
+**Test.** `upgrades/upgrade_without_room_bars_the_way_back.py`. The set-up of `upgrade_keeps_the_logs_end_on_one_disk` relied on this bug, and now fills the disk after the look.

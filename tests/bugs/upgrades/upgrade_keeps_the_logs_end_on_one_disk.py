@@ -62,15 +62,19 @@ def test():
     sent = cut_power_after_mail(net)
     net.upgrade_relays()
     net.members.remove(first)
+    if not CONTROL:
+        small_disk(first, 200)
+        process = first.launch()
+        # Its disk fills only once it has looked for room.
+        until(lambda: first.said("is upgraded once"), 60, "the first does not start")
+        (first.data / "room").write_bytes(bytes(ROOM))
+        fill(first, 0)
+        (first.data / "room").unlink()
     for member in net.members:
         member.launch()
     until(lambda: all(member.said("is upgraded once") for member in net.members), 60, "the two do not start")
     if not CONTROL:
-        small_disk(first, 200)
-        (first.data / "room").write_bytes(bytes(ROOM))
-        fill(first, 0)
-        (first.data / "room").unlink()
-        first.launch().wait(60)
+        process.wait(60)
         need("an upgrade needs as much free disk" in first.last_words(), first.last_words())
         until(lambda: all(member.said("upgrading the store") for member in net.members), 60, "the two do not upgrade")
     time.sleep(2)

@@ -516,6 +516,7 @@ impl Backlog {
 
 /// What a sender remembers of a recipient, so that it can tell which messages that one may have shown and forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "super::earlier::ContactRow", into = "super::earlier::ContactRow")]
 pub struct Contact {
     /// The last of the recipient's incarnations that was offered mail.
     pub incarnation: Option<Incarnation>,

@@ -15,7 +15,7 @@ use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Turn};
 use crate::output::{self, plain, say};
 use crate::{describe, exit};
 use anyhow::{Context, Result, ensure};
-use doubt::PipeNotes;
+use doubt::{PipeNotes, SaverNote};
 use drafts::Drafts;
 use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
@@ -271,7 +271,9 @@ impl Reader {
                 return self.clear_drafts(&turn).map(|()| items);
             }
             let taken = match &self.mode {
-                Mode::Files(folder) => notes.while_saving(items, |items| self.save(folder, items, &turn, &notes)),
+                Mode::Files(folder) => {
+                    notes.while_saving(items, |items, own| self.save(folder, items, &turn, &notes, own))
+                }
                 _ => self.pipe(&items[0], &turn, &notes).map(|()| items),
             };
             if !taken.as_ref().is_err_and(has_gone) || std::mem::replace(&mut is_second_look, true) {
@@ -387,7 +389,14 @@ impl Reader {
         }
     }
 
-    fn save(&self, folder: &OutFolder, mut items: Vec<Item>, turn: &Turn, notes: &PipeNotes) -> Result<Vec<Item>> {
+    fn save(
+        &self,
+        folder: &OutFolder,
+        mut items: Vec<Item>,
+        turn: &Turn,
+        notes: &PipeNotes,
+        own: &SaverNote,
+    ) -> Result<Vec<Item>> {
         let source = self.source(turn);
         let mut drafts = folder.take_drafts(&source)?;
         let is_in_doubt = |item: &&Item| notes.has(item) || folder.has_lost_track_of(&item.entry, &drafts);
@@ -398,7 +407,7 @@ impl Reader {
         if items[0].is_large() {
             output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
         }
-        let (paths, outcome) = folder.save(&items, &mut drafts, &source);
+        let (paths, outcome) = folder.save(&items, &mut drafts, &source, own);
         output::show_as_spinner(&self.progress);
         items.truncate(paths.len());
         if !items.is_empty() {

@@ -10,21 +10,23 @@ use splitmesh_flow::Slot;
 use splitmesh_node::net::{ProbeError, Proxy, TunnelError, probe};
 use splitmesh_roster::{Identity, PublicKey, RelayEntry, Roster};
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Few enough for their handshakes to cross a satellite link within the timeout.
 const PROBES_AT_ONCE: usize = 24;
 /// Several times what a safe plan needs, even with only two operators.
 const PROBES: usize = 144;
+/// Until a proxy has accepted the login, since many refusals can lock its account.
+const LOGINS_AT_ONCE: usize = 3;
 
 /// In the order of how far an attempt got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     NoProxy,
     ProxyGarbled,
-    ProxyLogin,
     ProxyRefusal,
+    ProxyLogin,
     NoName,
     NoConnection,
     NoTls,
@@ -130,7 +132,26 @@ impl Prober {
         let operators: Vec<_> = relays.chunk_by(|a, b| a.0.operator == b.0.operator).collect();
         let in_turn = (0..PROBES).flat_map(|turn| operators.iter().filter_map(move |own| own.get(turn)));
         let sample: Vec<_> = in_turn.take(PROBES).collect();
-        parallel::map(&sample, PROBES_AT_ONCE, |&&(slot, relay)| Probed { slot, relay, outcome: self.try_relay(relay) })
+        let mut outcomes = self.try_login(&Vec::from_iter(sample.iter().map(|(_, relay)| *relay)));
+        let is_refused = outcomes.contains(&Err(Fault::ProxyLogin))
+            && outcomes.iter().all(|outcome| outcome.is_err_and(|fault| fault <= Fault::ProxyLogin));
+        outcomes.extend(parallel::map(&sample[outcomes.len()..], PROBES_AT_ONCE, |&&(_, relay)| {
+            if is_refused { Err(Fault::ProxyLogin) } else { self.try_relay(relay) }
+        }));
+        sample.into_iter().zip(outcomes).map(|(&(slot, relay), outcome)| Probed { slot, relay, outcome }).collect()
+    }
+
+    /// Tries the first relays, until a proxy shows what it makes of the login. It may forbid a relay without looking.
+    fn try_login<'a>(&self, relays: &[&'a RelayEntry]) -> Vec<Result<&'a str, Fault>> {
+        let (began, mut outcomes) = (Instant::now(), Vec::new());
+        for few in relays.chunks(LOGINS_AT_ONCE) {
+            let is_open = outcomes.iter().all(|outcome| *outcome == Err(Fault::ProxyRefusal));
+            if self.proxy.describe().is_none() || !is_open || began.elapsed() >= TIMEOUT {
+                break;
+            }
+            outcomes.extend(parallel::map(few, LOGINS_AT_ONCE, |relay| self.try_relay(relay)));
+        }
+        outcomes
     }
 
     /// Some relays are always down. That is a problem only if none answers or, for a node that `needs_a_plan`, if

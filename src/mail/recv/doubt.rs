@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 pub fn refuse_any<'a>(in_doubt: impl Iterator<Item = &'a Item>) -> Result<()> {
@@ -23,6 +23,20 @@ pub fn refuse_any<'a>(in_doubt: impl Iterator<Item = &'a Item>) -> Result<()> {
 const PREFIX: &str = "piping-";
 /// The note of a reader that saves files, which names those that it may have handed over.
 const SAVER: &str = "piping-to-files";
+
+pub struct SaverNote<'a> {
+    client: &'a Client,
+    file: Option<File>,
+}
+
+impl SaverNote<'_> {
+    /// If the write fails, the note is left empty or cut short, which puts all in doubt.
+    pub fn name_only<'a>(&self, items: impl IntoIterator<Item = &'a Item>) {
+        let Some(file) = &self.file else { return };
+        let names = Vec::from_iter(items.into_iter().map(|item| PipeNotes::name(self.client, item))).join(" ") + "\n";
+        let _ = file.set_len(0).and_then(|()| file.write_all_at(names.as_bytes(), 0));
+    }
+}
 
 /// Empty files in the office's folder, each from before a message is written to a pipe until it is collected.
 pub struct PipeNotes<'a> {
@@ -85,13 +99,16 @@ impl<'a> PipeNotes<'a> {
         Self::create_locked(&path, || splitmesh_durable::sync_name(&path))
     }
 
-    /// Has the next reader wait until `work` has ended.
-    pub fn while_saving<T>(&self, items: Vec<Item>, work: impl FnOnce(Vec<Item>) -> Result<T>) -> Result<T> {
+    /// Has the next reader wait until `work` has ended. All of `items` are in doubt until that says which are.
+    pub fn while_saving<T>(
+        &self,
+        items: Vec<Item>,
+        work: impl FnOnce(Vec<Item>, &SaverNote) -> Result<T>,
+    ) -> Result<T> {
         let path = self.client.dir.join(format!("{SAVER}.{:016x}", self.own));
-        let note = Self::create_locked(&path, || Ok(()))?;
-        let names: Vec<_> = items.iter().map(|item| Self::name(self.client, item)).collect();
-        let _ = note.as_ref().map(|mut note| writeln!(note, "{}", names.join(" ")));
-        let outcome = work(items);
+        let note = SaverNote { client: self.client, file: Self::create_locked(&path, || Ok(()))? };
+        note.name_only(&items);
+        let outcome = work(items, &note);
         let _ = fs::remove_file(path);
         outcome
     }

@@ -1,5 +1,6 @@
 //! Saving messages under names that their senders chose.
 
+use super::doubt::SaverNote;
 use super::drafts::{Drafts, Saving};
 use super::scan::Item;
 use crate::client::{Client, InboxPlace, Turn};
@@ -62,8 +63,15 @@ impl OutFolder {
     }
 
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
-    pub fn save(&self, items: &[Item], drafts: &mut Drafts, source: &Source) -> (Vec<PathBuf>, Result<()>) {
+    pub fn save(
+        &self,
+        items: &[Item],
+        drafts: &mut Drafts,
+        source: &Source,
+        note: &SaverNote,
+    ) -> (Vec<PathBuf>, Result<()>) {
         let mut paths = Vec::new();
+        note.name_only(items.iter().filter(|item| drafts.may_have_named(&item.entry.id)));
         let outcome = self.write_first(items, drafts, source).and_then(|mut written| {
             // The drafts may have taken the room that their list needs. Those that give way are for the next round.
             while let Err(error) = drafts.remember(&saving(items, &written)) {
@@ -75,6 +83,7 @@ impl OutFolder {
             // A listed draft that stays shows the next reader that its message has no file.
             written.iter_mut().flatten().for_each(|draft| draft.disable_cleanup(true));
             source.turn.confirm()?;
+            note.name_only(items);
             items.iter().map(|item| &item.entry).zip(written).try_for_each(|(message, draft)| {
                 let path = draft.and_then(|draft| Ok(self.name(draft, message, drafts)?));
                 paths.push(path.with_context(|| self.cannot_save(message))?);

@@ -1,4 +1,3 @@
-# Expected to fail: tries the refused login
 """A proxy refuses the office's password. For one relay it answers 403 before it looks at the login, as a rule on ports
 does. The office must still try that password only after a growing pause. --control: it answers 407 for all.
 """

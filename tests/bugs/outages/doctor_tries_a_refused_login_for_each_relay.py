@@ -1,4 +1,3 @@
-# Expected to fail: tries the refused login
 """A proxy refuses an office's password, and `doctor` is run. Many directories lock an account after ten such tries.
 
 --control: the proxy accepts it.

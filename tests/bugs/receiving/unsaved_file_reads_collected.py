@@ -1,4 +1,3 @@
-# Expected to fail: reads `collected`
 """`recv --out` is stopped while it fetches a large file, so that no file appears. The user gives the message up with
 `recv --discard`. Its sender must read `rejected`. --control: `recv --out` is not run.
 """

@@ -165,7 +165,8 @@ impl Dialler {
         if let Some(Tunnel { target, .. }) = &attempt.tunnel {
             match outcome {
                 Err(Failure::Tunnel(TunnelError::Credentials)) => self.login.on_refused(now, target),
-                Ok(true) | Err(Failure::Tunnel(TunnelError::Refused(_))) => self.login.on_accepted(now, target),
+                Err(Failure::Tunnel(TunnelError::Refused(_))) => self.login.on_relay_refused(now, target),
+                Ok(true) => self.login.on_accepted(now, target),
                 _ => {}
             }
         }

@@ -35,7 +35,20 @@ pub struct LoginPace {
 impl LoginPace {
     /// Returns whether one connection may try the login now.
     pub fn take_turn(&mut self, now: Time, relay: &str) -> bool {
-        if self.allowed.contains(relay) { self.of_allowed.take_turn(now) } else { self.of_others.take_turn(now) }
+        self.pace_of(relay).take_turn(now)
+    }
+
+    fn pace_of(&mut self, relay: &str) -> &mut Pace {
+        if self.allowed.contains(relay) { &mut self.of_allowed } else { &mut self.of_others }
+    }
+
+    /// A proxy may forbid a port before it looks at the login. So this proves nothing, and only gives the turn back.
+    pub fn on_relay_refused(&mut self, now: Time, relay: &str) {
+        let pace = self.pace_of(relay);
+        pace.next_try = now;
+        if let Standing::Refused { pause } = &mut pace.standing {
+            *pause = (*pause / 2).max(FIRST_PAUSE);
+        }
     }
 
     pub fn on_accepted(&mut self, now: Time, relay: &str) {
@@ -111,6 +124,23 @@ mod tests {
         let now = Time::from_secs(587);
         pace.on_accepted(now, &relays[0]);
         assert!(relays.iter().all(|relay| pace.take_turn(now, relay)));
+    }
+
+    #[test]
+    fn forbidden_ports_neither_hasten_nor_delay_the_tries_of_a_refused_password() {
+        let (mut pace, mut tries) = (LoginPace::default(), Vec::new());
+        for (second, now) in (0..200).map(|second| (second, Time::from_secs(second))) {
+            for forbidden in ["a:7400", "b:7400"] {
+                if pace.take_turn(now, forbidden) {
+                    pace.on_relay_refused(now, forbidden);
+                }
+            }
+            for relay in Vec::from_iter(["a:443", "b:443"].into_iter().filter(|relay| pace.take_turn(now, relay))) {
+                tries.push(second);
+                pace.on_refused(now, relay);
+            }
+        }
+        assert_eq!(tries, [0, 2, 6, 14, 30, 62, 126]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 # A snapshot of the system's disk revives a revoked token beside the latest `data`
 
-**Open.** Found by an independent tester (a model). It is a gap in `c488f334`. By the code, 0.6.0 has it too.
+**Fixed.** Found by an independent tester (a model). It is a gap in `c488f334`. By the code, 0.6.0 has it too.
 
 **How it shows.** `data` has a disk of its own. A token is revoked, and the system's disk goes back to an earlier snapshot. The token reads new mail. The script keeps the files' inodes with hard links.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `void_unlisted` in `crates/api/src/access/tokens/restoring.rs` spares a file that either list names. The list outside `data` has gone back with the file.
 
-**Fix to try.** Count each list's edits, and trust only the later list.
+**Fix.** Both lists keep each revoked token, and a start repeats the revocations that either knows. A revocation is never undone, so nothing need judge which list is the later.
+
+**Cost.** About 200 bytes in each list for each revocation.
 
 **Test.** `backups/rolled_back_system_disk_revives_a_token.py`

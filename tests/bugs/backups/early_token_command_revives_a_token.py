@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token reads
 """The files that docs/operations.md names are saved, and a token is revoked. The system's disk is lost, `data`
 survives, and the saved files are put back beside it. Before the office starts, another token is made and revoked.
 
@@ -18,6 +17,7 @@ def test():
     a, b = net.offices
     net.ready()
     thief, safe = b.scoped("laptop", "--can", "send,read"), net.home / "safe"
+    desk = b.scoped("desk", "--can", "read")
     safe.mkdir(0o700)
     for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
         for path in b.dir.glob(pattern):
@@ -35,6 +35,8 @@ def test():
     status, body = thief.call("GET", "/v1/inbox/" + deliver(a, b, b"sent after the revocation"))
     if status != 401:
         return f"the revoked token reads {body}"
+    if desk.call("GET", "/v1/inbox")[0] != 200:
+        return "a token that was never revoked has lost its secret"
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token is accepted
 """The files that docs/operations.md names are saved, and a token is revoked. The system's disk is lost, and `data`
 survives. The office is started before the tokens' files are put back. --control: it is started after that.
 """

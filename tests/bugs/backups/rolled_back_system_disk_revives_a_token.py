@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token reads
 """docs/operations.md: "Beside the very `data` that the office last used", revoked tokens lose their secrets.
 
 `data` has a disk of its own. A token is revoked, and then the system's disk goes back to an earlier snapshot, as after

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-/// Lists the files that are in use. `data` has its twin, so the two agree only if they are of one moment.
+/// Lists the files that are in use or revoked. `data` has its twin, so the two agree only if they are of one moment.
 const ORIGINALS: &str = "tokens-in-use";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -24,13 +24,15 @@ struct Original {
     hash: String,
     /// `None` if it is damaged.
     owner: Option<String>,
+    is_revoked: bool,
 }
 
 impl TokenFiles {
     /// For an office that starts, once any copies are void.
     pub fn note_originals(&self) -> Result<()> {
         let _lock = self.lock()?;
-        let files = self.names()?.iter().map(|name| self.original(name)).collect::<Result<Vec<_>>>()?;
+        let mut files = self.names()?.iter().map(|name| self.original(name)).collect::<Result<Vec<_>>>()?;
+        files.extend(self.listed_revocations().into_values());
         let lists = self.lists();
         if lists[0].exists() && self.do_lists_agree() && files == read_list(&lists[0]) {
             return Ok(());
@@ -40,32 +42,45 @@ impl TokenFiles {
 
     pub(super) fn note_original(&self, name: &str) -> Result<()> {
         let file = self.original(name)?;
-        self.edit_lists(|files| files.push(file))
+        self.edit_lists(|files| files.push(file.clone()))
     }
 
     pub(super) fn strike_original(&self, name: &str) -> Result<()> {
-        let (file, hash) = (self.file_id(name)?, self.hash(name).ok());
-        let is_of_name = |it: &Original| it.owner.as_deref().map(name_of) == Some(name);
+        let file = self.file_id(name)?;
+        let revoked = self.original(name).ok().map(|it| Original { is_revoked: true, ..it });
         self.edit_lists(|files| {
-            files.retain(|it| it.file != file && Some(&it.hash) != hash.as_ref() && !is_of_name(it))
+            files.retain(|it| it.is_revoked || it.file != file && it.owner.as_deref().map(name_of) != Some(name));
+            files.extend(revoked.clone());
         })
     }
 
-    fn edit_lists(&self, edit: impl FnOnce(&mut Vec<Original>)) -> Result<()> {
+    /// A list that is missing beside the other stays so, since that shows a start that files have been put back.
+    fn edit_lists(&self, edit: impl Fn(&mut Vec<Original>)) -> Result<()> {
         let [list, twin] = self.lists();
-        let mut files = read_list(&list);
-        // A `data` that is empty must stay so, for a restore.
-        let has_data = Folder::at(&self.dir).data_path().read_dir().is_ok_and(|mut all| all.next().is_some());
-        let is_in_step = has_data && self.do_lists_agree();
-        edit(&mut files);
-        if files == read_list(&list) {
-            return if is_in_step { Ok(()) } else { self.empty_twin() };
+        let rewrite = |path: &Path, mut files| {
+            edit(&mut files);
+            write_list(path, &files)
+        };
+        let is_in_twin = parse_list(&twin).is_some_and(|files| rewrite(&twin, files).is_ok());
+        let written = if is_in_twin && !list.exists() { Ok(()) } else { rewrite(&list, read_list(&list)) };
+        if is_in_twin { written } else { self.empty_twin().and(written) }
+    }
+
+    /// Those that either list knows of, since either may have gone back.
+    fn listed_revocations(&self) -> BTreeMap<String, Original> {
+        let revoked = self.lists().into_iter().flat_map(|list| read_list(&list)).filter(|it| it.is_revoked);
+        revoked.filter_map(|it| Some((it.owner.clone()?, it))).collect()
+    }
+
+    fn repeat_listed_revocations(&self) -> Result<()> {
+        let revoked = self.listed_revocations();
+        for owner in revoked.keys() {
+            if !self.has_ended(owner)? {
+                self.mark_ended(owner);
+            }
         }
-        let written = write_list(&list, &files);
-        if written.is_ok() && is_in_step && write_list(&twin, &files).is_ok() {
-            return Ok(());
-        }
-        self.empty_twin().and(written)
+        let mut put_back = self.all()?.into_iter().filter(|token| revoked.contains_key(&token.owner));
+        put_back.try_for_each(|token| Ok(std::fs::remove_file(self.path(&token.name)?)?))
     }
 
     /// For when it cannot be kept up to date. That needs no room.
@@ -85,17 +100,21 @@ impl TokenFiles {
     /// For a `data` that may be old. Takes the secret from each token whose file is a copy, and gives their names.
     /// A file that has moved along with both lists is no copy.
     pub fn void_copies(&self) -> Result<Vec<String>> {
+        self.repeat_listed_revocations()?;
         self.void_unlisted(self.do_lists_agree())
     }
 
     /// The same for a `data` that is the latest. The files beside it may still have been put back, and it knows which live.
     pub fn void_outdated_copies(&self) -> Result<Vec<String>> {
+        self.repeat_listed_revocations()?;
         let [_, twin] = self.lists();
         if !twin.exists() || self.do_lists_agree() {
             return Ok(Vec::new());
         }
         let voided = self.void_unlisted(true)?;
-        let owners = parse_list(&twin).and_then(|list| list.into_iter().map(|it| it.owner).collect::<Option<Vec<_>>>());
+        let owners = parse_list(&twin).and_then(|list| {
+            list.into_iter().filter(|it| !it.is_revoked).map(|it| it.owner).collect::<Option<Vec<_>>>()
+        });
         owners.map_or(Ok(voided), |owners| self.fit_to_owners(&owners, true))
     }
 
@@ -185,7 +204,7 @@ impl TokenFiles {
     fn original(&self, name: &str) -> Result<Original> {
         let record = self.stored(name)?.and_then(|stored| self.parse(name, &stored).ok());
         let owner = record.map(|record| owner_of(name, record.id.as_deref()));
-        Ok(Original { file: self.file_id(name)?, hash: self.hash(name)?, owner })
+        Ok(Original { file: self.file_id(name)?, hash: self.hash(name)?, owner, is_revoked: false })
     }
 
     fn file_id(&self, name: &str) -> Result<FileId> {

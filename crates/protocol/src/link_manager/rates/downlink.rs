@@ -178,9 +178,8 @@ impl Downlink {
                     && is_fresh
                     && !is_recovering
                     && !(is_late && (is_exceeded || self.controller.is_as_declared())),
-                // Pongs that come out of turn have not been in one queue, but no chance loss halves what arrives.
-                is_saturated: (!round.is_lossy || has_lasted && before.is_some_and(|rate| arriving_kbit_s < rate / 2))
-                    && (has_lasted && is_fresh || is_late && self.controller.is_on_trial()),
+                // Pongs that come out of turn have not been in one queue.
+                is_saturated: !round.is_lossy && (has_lasted && is_fresh || is_late && self.controller.is_on_trial()),
                 is_lossy: false,
                 is_far_below: false,
                 is_to_blame: is_confirmed && is_uplink_quiet

@@ -1,6 +1,6 @@
 # A downlink that slows sharply can bring no mail for minutes
 
-Found by an independent tester (a model). 0.6.0 has it too.
+**Open.** Found by an independent tester (a model). 0.6.0 has it too.
 
 **Promise.** An office's rates are "measured" (docs/operations.md), and fall when pongs are late (docs/internals/links.md). The list of waits does not have this one.
 
@@ -12,7 +12,7 @@ Nothing is lost. With 100 KB of queue, and in the other runs, mail moves again a
 **Cause.** Pings were spaced by bytes, for the old rate, so the first round after the fall ended 10 to 13 s later. About 4 MB leave in the first 10 s, which takes the line half a minute. The office's live links fall from 96 to under 50. Its sender then rescues mail, about 20 times, so more shares join those that are queued.
 And `Downlink::review` in `crates/protocol/src/link_manager/rates/downlink.rs` takes no lossy round for a full link, and behind a short queue most rounds are lossy.
 
-**Fix.** While under a quarter of the proven rate arrives and pongs are late, a ping goes every 60 ms. We had blamed only the lossy rounds, until a trace of the rounds showed the gap.
+**Fixed in part.** One run in five still fails. While under a quarter of the proven rate arrives and pongs are late, a ping goes every 60 ms. We had blamed only the lossy rounds, until a trace of the rounds showed the gap.
 
 **Tried, and undone.** Counting lossy rounds that last as a full link. Mail on a lossy, jittery link then stayed undelivered: `links_that_are_late_by_turns_are_not_taken_for_silent`.
 

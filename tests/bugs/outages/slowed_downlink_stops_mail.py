@@ -1,3 +1,4 @@
+# Expected to fail at times: after the downlink slowed, a minute brought
 # Takes minutes.
 """An office's rates are "measured" (docs/operations.md), and fall when pongs are late (docs/internals/links.md).
 

@@ -349,9 +349,18 @@ impl Reader {
     /// They have been written or printed, so it is the collect alone that may be repeated.
     fn collect(&self, items: &[Item], rejected: Option<&str>) -> Result<()> {
         self.count(items);
-        let claim = || items.first().and_then(|item| item.entry.claim.clone());
-        self.through_outages(|| self.client.collect_under(claim(), items.iter().map(|item| &item.entry.id), rejected))
-            .context("what has been written may still be in the inbox")
+        let claim = items.first().and_then(|item| item.entry.claim.clone());
+        let under = |claim| self.client.collect_under(claim, items.iter().map(|item| &item.entry.id), rejected);
+        let collect = || {
+            under(claim.clone()).or_else(|error| match client::code_of(&error) {
+                // The worker that has it now will collect it.
+                Some(Code::TooLate) => Ok(()),
+                // An office of version 0.6 knows no such field.
+                Some(Code::BadRequest) if claim.is_some() => under(None),
+                _ => Err(error),
+            })
+        };
+        self.through_outages(collect).context("what has been written may still be in the inbox")
     }
 
     /// For a request that finishes what cannot be taken back.

@@ -381,10 +381,15 @@ pub async fn collect_many(api: App, access: Access, body: Body) -> Result<Status
         return Err(Error::bad_request(format!("`rejected` has at most {MAX_REJECTION} bytes")));
     }
     let mut ids = params::parse_ids(&ids)?;
-    if let Some(claim) = claim {
-        ids = claim::not_claimed_since(&api, &access, &claim, ids).await?;
-    }
-    collect_all(&api, &access, ids, rejected).await
+    let taken = match claim {
+        Some(claim) => claim::claimed_since(&api, &access, &claim, &ids).await?,
+        None => Default::default(),
+    };
+    ids.retain(|id| !taken.contains(id));
+    let collected = collect_all(&api, &access, ids, rejected).await?;
+    let Some(first) = taken.first() else { return Ok(collected) };
+    let why = format!("a later claim may have had {} of them, such as {first}. Those stay in the inbox", taken.len());
+    Err(Error::new(Code::TooLate, why))
 }
 
 async fn collect_all(

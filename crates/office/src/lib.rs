@@ -394,13 +394,13 @@ fn config(settings: &OfficeSettings) -> OfficeConfig {
     }
 }
 
-/// Unless the settings say otherwise, a recipient that is away can fill only a quarter of the outbox.
 /// The rest of a member's memory is for request bodies, sealed copies, and what the other members send it to hold.
 fn members_config(settings: &OfficeSettings) -> OfficeConfig {
     let config = config(settings);
     OfficeConfig { memory_bytes: config.memory_bytes - (config.memory_bytes / 8 * 3).min(32 << 20), ..config }
 }
 
+/// Unless the settings say otherwise, a recipient that is away can fill only a quarter of the outbox.
 fn limits(settings: &OfficeSettings) -> Limits {
     let bytes = |mb: u64| mb.saturating_mul(1 << 20);
     let quarter = (bytes(settings.outbox_mb) / 4).max(MAX_BODY as u64);

@@ -122,17 +122,20 @@ fn lease_of(lease_s: Option<Seconds>) -> Result<Duration> {
     lease.ok_or_else(|| Error::bad_request("`lease_s` must be over 0, and at most a day"))
 }
 
-/// A later worker may have undone this one's work, and then stopped halfway.
-pub async fn not_claimed_since(api: &Api, access: &Access, claim: &str, ids: Vec<MessageId>) -> Result<Vec<MessageId>> {
-    let (claim, mut own) = (parse_id(claim)?, Vec::new());
+/// A later worker may have undone this one's work on these, and then stopped halfway.
+pub async fn claimed_since(api: &Api, access: &Access, claim: &str, ids: &[MessageId]) -> Result<BTreeSet<MessageId>> {
+    let (claim, mut taken) = (parse_id(claim)?, BTreeSet::new());
     peers::catch_up(api).await?;
-    for id in ids {
+    for &id in ids {
         super::check_addressed_here(api, id)?;
         let Some(row) = super::opened(api, access, id)? else { continue };
         let lease = api.office.reader().lease(&LeaseKey::Queue(InboxQueue { from: id.from, channel: row.channel }))?;
-        own.extend(lease.is_none_or(|lease| lease.claim == claim).then_some(id));
+        // A delay does not say which claim asked for it.
+        let is_own =
+            |it: Lease| it.claim == claim || it.claim == Lease::DELAY && it.attempts_of(row.message.order) <= 1;
+        taken.extend((!lease.is_none_or(is_own)).then_some(id));
     }
-    Ok(own)
+    Ok(taken)
 }
 
 fn parse_id(claim: &str) -> Result<u64> {

@@ -131,8 +131,11 @@ impl Commit<'_> {
         let sql = "SELECT ord FROM keys WHERE ord BETWEEN ?1 AND ?2
                    AND ord NOT IN (SELECT ord FROM sent WHERE ord BETWEEN ?1 AND ?2)";
         let expired: Vec<u64> = db.numbers(sql, history::orders(span).into_inner())?;
-        for order in expired.into_iter().filter(|order| !later.contains(order)) {
-            if keys::is_kept_for_its_batch(&self.store.db, order, now)? {
+        // Before any is deleted, or each part in turn would pass for its batch's first, and have all the others read.
+        let judge = |order| Ok((order, keys::is_kept_for_its_batch(db, order, now)?));
+        let verdicts: Result<Vec<_>> = expired.into_iter().filter(|order| !later.contains(order)).map(judge).collect();
+        for (order, is_kept) in verdicts? {
+            if is_kept {
                 self.add_expiry(Expiring::Keys, hour_of(now), span)?;
             } else {
                 self.delete_history_row(Table::Keys, &[order as i64])?;

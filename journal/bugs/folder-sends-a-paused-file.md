@@ -6,7 +6,7 @@
 
 **Cause.** Quiet was taken for finished.
 
-**Fix.** The first is fixed: with no leases the file stays, and the error says to move the folder. The second is open. After `echo a >f` and a pause, the kernel holds the same state whether or not `echo b >>f` will follow, so no wait and no watch can tell them apart. Watching `sent` does not help, since the append makes a new file in `out`. Taking only renamed files would end it, but then `cp` sends nothing, which is the folder's purpose. That argument has had no second reader.
+**Fix.** The first is fixed: with no leases the file stays, and the error says to move the folder. The second is open. After `echo a >f` and a pause, the kernel holds the same state whether or not `echo b >>f` will follow, so no wait and no watch can tell them apart. Watching `sent` does not help, since the append makes a new file in `out`. Taking only renamed files would end it, but then `cp` sends nothing, which is the folder's purpose.
 
 **Test.** `folder_guesses_without_leases` passes. `writer_pauses_with_its_file_closed` is expected to fail.
 
@@ -23,3 +23,5 @@ In one history a program runs `echo a >f`, and has finished. In the other it run
 The guide promises the first that its file is sent, with no rename or other sign. So a connector sends it after some finite time, and with a longer T it has sent half of the second. That half may be collected before T, so it cannot be called back. A design must thus drop one of the two promises: that a plainly written file is sent, or that no part of a file is.
 
 This covers only the first half. The second half could be told from a new file of the same name if the first stayed in `out`, but the guide promises that a file leaves `out`, and exporters wait for that.
+
+An independent tester (a model) tried to refute this: it holds. Waiting for the writer's process to end fails, since another process can append, and an exporter that runs for good would send nothing. Checking that the file looks complete fails, since both histories have the same bytes. Holding it at the recipient is only a longer wait.

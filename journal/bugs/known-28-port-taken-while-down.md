@@ -26,3 +26,5 @@ Nothing of ours runs between a boot and the first start, so a process that keeps
 Whoever turned it on would be where we are. A self-signed certificate trains staff to click through the one warning that would save them. None of these was built.
 
 **Why no change to the office ends it.** Take two machines just after a boot, before anyone has run the office. In the first, its owner starts it. In the second, another user listens on its port. A program does as the guide of 0.6 says: it connects to that port, and writes its token before it reads a byte. Until then both look the same to it, and in the second no code of ours has run. So either that program stops working in the first, against the promise that programs of 0.6 keep working, or it leaks in the second. Closing our port would not even stop the leak, since the program still writes. This covers such programs only. It does not show that a new office needs a plain port by default.
+
+An independent tester (a model) tried to refute this: it holds from a boot until the first start, and for no other time. The test stops an office that has run. A small process that outlives the office and keeps its port would pass that test, and cover each stop, crash and restore without breaking any program. So that part is an open bug with a fix left to try.

@@ -52,8 +52,10 @@ impl Reader {
         match unless_damaged(history::list(db, all, history::orders(span), SPAN as usize))? {
             Some(packed) => remains.extend(packed.into_iter().map(|row| (row.order, Ok(row)))),
             None => {
-                let last = history::orders(span).rfind(|order| !remains.contains_key(order));
-                remains.extend(last.zip(Some(Err(settled_by()?))));
+                // Both ends are marked, since the mail that remains between them may be later than some that is lost.
+                let lost = Vec::from_iter(history::orders(span).filter(|it| *it > after && !remains.contains_key(it)));
+                let until = settled_by()?;
+                remains.extend([lost.first(), lost.last()].into_iter().flatten().map(|order| (*order, Err(until))));
             }
         }
         Ok(remains.split_off(&after.saturating_add(1)))

@@ -18,6 +18,6 @@ Found by a reader of the manual (a model). [A seized anchor](../roster-proofs.md
 
 **Cost.** A folder that was moved to another disk, or made by an earlier version, takes that one command at its first enrolment.
 
-**What is left.** A snapshot of the whole disk keeps the time of birth. That is [the same as a false `first-voters`](../roster-proofs.md#first-voters-on-one-side-of-a-split). A file system that keeps no such time is judged by the inode's number, which a restore can reuse.
+**What is left.** [The original folder of a copy](new-delegate-founds-again.md) still founds unasked. A snapshot of the whole disk keeps the time of birth. That is [the same as a false `first-voters`](../roster-proofs.md#first-voters-on-one-side-of-a-split). A file system that keeps no such time is judged by the inode's number, which a restore can reuse.
 
 **Test.** `quorums/restored_delegate_founds_again.py`

@@ -124,14 +124,15 @@ impl Signatory {
         let mut updates = self.roster.sign_offices(&self.identity, entries)?;
         let is_first = !updates.is_empty() && !self.roster.has_had_office();
         let mut founding = self.roster.sign_first_voters(&self.identity)?.filter(|_| is_first);
-        updates.extend(founding.take_if(|_| birthmark::is_true(self.dir())));
+        // A later key has a new folder too, and the root may have appointed it on a file that lists no office.
+        updates.extend(founding.take_if(|_| self.roster.has_first_delegate() && birthmark::is_true(self.dir())));
         self.record(Ok(updates))?;
         if founding.is_some() {
             remark!(
-                "splitmesh: this folder knew no office, but may be a copy, so it has not signed which relays the network \
-                 begins with. If the network has run before, `roster update` this folder from a running node. If it never \
-                 has, no mail moves until you run `splitmesh delegate first-voters --dir {dir} --from {dir}`, \
-                 and `roster update` an office from this folder.",
+                "splitmesh: this folder knew no office, but may be a copy or a later key's, so it has not signed which relays \
+                 the network begins with. If the network has run before, `roster update` this folder from a running node. If \
+                 it never has, no mail moves until you run `splitmesh delegate first-voters --dir {dir} --from {dir}`. \
+                 Then `roster update` an office from this folder, and also any folder that it was copied from.",
                 dir = self.dir().display()
             );
         }

@@ -130,6 +130,10 @@ impl Roster {
             && self.acting_terms().next().is_none()
     }
 
+    pub fn has_first_delegate(&self) -> bool {
+        self.charters.iter().all(|it| it.charter.delegate.epoch == self.charter().delegate.epoch)
+    }
+
     pub fn has_had_office(&self) -> bool {
         self.offices.view.places().next().is_some()
     }

@@ -77,6 +77,17 @@ impl Roster {
         self.unadopted_bans().any(|(_, is_lifted)| is_lifted)
     }
 
+    /// A longer list can also push a ban past the limits.
+    pub(crate) fn frees_a_relay_of(&self, before: &Self) -> bool {
+        let mut before = before.clone();
+        // A node that was away may hold bans that were lifted before the pin.
+        if before.bans_rank() <= before.pins.get(&ListId::Offices).and_then(Pins::bans_rank) {
+            before.bans = None;
+        }
+        let listed = BTreeSet::from_iter(self.listed_bans());
+        before.listed_bans().any(|ban| !listed.contains(&ban)) || !before.banned().is_subset(&self.banned())
+    }
+
     /// The latest list, unless its key has no more say.
     pub(crate) fn bans(&self) -> Option<&SignedBans> {
         self.bans.as_ref().filter(|signed| self.may_ban(signed.body.epoch))

@@ -312,6 +312,7 @@ impl Roster {
         let annex = Annex {
             relays: Vec::from_iter(self.fleet().relays),
             bans: trusted.banned_keys().collect(),
+            bans_rank: trusted.bans_rank(),
             attestation: trusted.attested_or_pinned().map(|it| it.hash(self.network)),
         };
         let mut pinner = Pinner { charter, is_theft, closes_at_once: is_all_but_named, closer, annex };
@@ -464,11 +465,9 @@ impl Roster {
                 let list = self.relays.get(at).filter(|list| signed.body.epoch < list.basis().pinned);
                 list.is_some_and(|list| after().is_some_and(|after| gives(list, &after.relays[at])))
             }
-            // A longer list can also push a ban past the limits.
-            Kind::Bans(signed) if signed.body.epoch < self.charter().delegate.epoch => after().is_some_and(|after| {
-                let listed = BTreeSet::from_iter(after.listed_bans());
-                self.listed_bans().any(|ban| !listed.contains(&ban)) || !self.banned().is_subset(&after.banned())
-            }),
+            Kind::Bans(signed) if signed.body.epoch < self.charter().delegate.epoch => {
+                after().is_some_and(|after| after.frees_a_relay_of(self))
+            }
             _ => false,
         }
     }

@@ -5,6 +5,7 @@
 //! was with the root. So it can take away and cannot give, until the handover is **closed**.
 
 use super::encoding::{EncodedPage, EncodedPin};
+use crate::bans::BansRank;
 use crate::error::require;
 use crate::keys::identity::{Statement, encode, short_hash};
 use crate::keys::signed::Signed;
@@ -78,6 +79,8 @@ pub(crate) struct Annex {
     /// Those whose receipts count in a [`proof`](super::proof).
     pub relays: Vec<(PublicKey, OperatorId)>,
     pub bans: Vec<PublicKey>,
+    /// Of the list that those come from.
+    pub bans_rank: Option<BansRank>,
     /// The hash of the attestation that a relay with no memory still goes by.
     pub attestation: Option<[u8; 32]>,
 }
@@ -86,10 +89,11 @@ impl Annex {
     /// One for each page.
     fn parts(&self) -> impl Iterator<Item = Self> {
         let (mut relays, mut bans) = (self.relays.chunks(RELAYS_A_PAGE), self.bans.chunks(RELAYS_A_PAGE));
-        let mut attestation = self.attestation;
+        let (mut bans_rank, mut attestation) = (self.bans_rank, self.attestation);
         let part = move || Self {
             relays: relays.next().unwrap_or_default().to_vec(),
             bans: bans.next().unwrap_or_default().to_vec(),
+            bans_rank: bans_rank.take(),
             attestation: attestation.take(),
         };
         std::iter::repeat_with(part).take_while(|part| *part != Self::default())
@@ -220,6 +224,10 @@ impl Pins {
 
     pub fn bans(&self) -> impl Iterator<Item = PublicKey> {
         self.pinned_pages().flat_map(|page| page.annex.bans.iter().copied())
+    }
+
+    pub fn bans_rank(&self) -> Option<BansRank> {
+        self.pinned_pages().find_map(|page| page.annex.bans_rank)
     }
 
     pub fn attestation(&self) -> Option<[u8; 32]> {

@@ -95,3 +95,18 @@ The same holds if no more relays than there are jammers had settled a later flee
 
 Its disk, every present relay and every recipient are the same. For a crash, take a snapshot of the running office, and let the lost message's first shares reach only jammers or relays that then leave.
 To rule that out, seven honest relays must have stored the news of each keying before its first share leaves. That is a round trip and a sync for every message, and [a lighter form](unwitnessed.md#the-audit) already broke the bound on waits.
+
+## A referee's verdict
+
+An independent tester (a model) tried to refute this: two proofs fail, and one covers less than it claims. None of the designs below was built.
+
+**The anchor's process: it fails for a quick restart.** The note that lasts for seconds beats it. If the first copy resumes within that time, the standby has not yet published, or else both run at once. A supervisor's restart is that quick.
+Its costs break no promise that protects a user: the silence is only a limit, and a revocation's two minutes count from "Published". For a longer stop the proof holds, unless a term is bound to hardware that no copy shares
+(`anchors_process_restarts_in_an_outage`).
+
+**The waiver: it fails where only the process crashed.** The two histories differ in the machine's memory. A count of keyings in `/dev/shm`, written before their shares leave, outlives the process and is not put back with the disk.
+If it matches the store, that start is as good as one after a clean stop, and it costs no round trip or sync. Members keep such a note already. The proof holds for a power cut, and for days off (`killed_office_needs_the_waiver`).
+
+**First voters: it holds for a person's false word.** It does not excuse a founding that nobody asked for, of which [two were left](bugs/new-delegate-founds-again.md).
+
+The others hold. A second anchor, or a lease from the delegate, stops mail in an outage that the promise covers. A date in a retired key's statement is its thief's to choose. Relays that sign a farewell help only if they leave in good order.

@@ -18,4 +18,7 @@ stands whatever becomes of the link (`a_jammer_that_closes_its_senders_links_wit
 **What is left, and must be.** A jammer that ends the link at the first share, with no pong. Every office sees the same if the relay is honest, and a middlebox near its senders kills links at their first large packet.
 That relay must not be named (`a_relay_whose_senders_links_die_at_the_first_share_is_not_named`).
 
+An independent tester (a model) tried to refute this: it holds. A ping of a share's size, or a pong before the share, does not help, since a jammer can treat each frame as that middlebox would.
+On real processes, five honest relays stayed unnamed for 280 s while links were reset at either end, went silent, or died at each large packet. Not tried: a link with a backlog, where the ping has a queue of its own and might pass the share.
+
 **Test.** `jammers/short_links_hide_a_jammer.py`

@@ -2,7 +2,7 @@
 
 An independent tester (a model) compared the promises of 0.6.0 with the guides at 608dd2bd. It compared only words. All of these still bind the program.
 
-Since then the guides state these again, in substance: P56, P86, P87, P95, P98, P100, P102, P105, P118, P123, P138, P157, P169, P171, P176, P180, P183 and P184. The others are still to do.
+Since then the guides state these again, in substance: P56, P86, P87, P95, P98, P100, P102, P105, P118, P123, P138, P157, P169, P171, P176, P180, P183 and P184. A second pass put back P4, P14, P15, P31, P38, P39, P41, P55, P64, P65, P69, P70, P74, P83, P89, P90, P97, P103, P112, P116, P120, P126, P131 to P134, P141, P154, P158, P161 to P163, P172, P177, P181, P193 and P195 to P199, from their old words and without running them. The tables are as the tester wrote them.
 
 ## 1. Narrowed by the fault model's seven new rows
 

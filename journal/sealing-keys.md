@@ -5,7 +5,7 @@ The key that held mail was sealed to followed from `identity.key`. So a mailbox 
 ## The decision
 
 An office draws the key, stores it in one row, and publishes it in its profile. It draws the next after a day. It erases the last once the relays have held the new profile for a minute and its mailbox then says that it holds nothing,
-or else after 30 days. Three rules keep that from costing mail.
+or else after a year, which is the longest that a parcel is held. Three rules keep that from costing mail.
 
 | hazard | rule |
 | --- | --- |
@@ -33,5 +33,13 @@ In the other, a thief switches on copies of their disks, and runs the same progr
 
 These are not proved, and could be narrowed at a price: mail stays open from its fetch to its key's erasure, and what 0.5 and 0.6 sealed stays open to `identity.key`, as do the words of rejections for a sender with no mailbox.
 Members keep a key in their log until that part is purged.
+
+An independent tester (a model) tried to refute both.
+
+- The first holds against a thief who can still reach the relays. Against one who comes after the revocation, the design below beats it.
+- The second fails, so it is an open bug. It assumes that the recipient's disk alone must open the mail. Relays could publish a key for each day, help an office in force to open a capsule,
+  and erase that key at the day's end. They would store no mail. `expired_mail_stays_shut_though_its_recipient_has_not_run` is expected to fail.
+- A mailbox that is never empty, or never says so, keeps every key alive for a year. One message without room is enough. An honest mailbox could name the keys that it holds mail for.
+  `mail_without_room_keeps_no_later_key_from_being_erased` is expected to fail.
 
 **Tests.** The simulator's `sealing_keys`, and the store's `sealing_keys_are_in_no_backup_and_in_no_file_once_replaced`.

@@ -8,8 +8,8 @@ Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too
 
 **Cause.** Tombstones are urgent, and the transfers of one priority leave in turn.
 
-**Fix.** An office's own notes are launched first, and their transfers pass the others.
+**Fix.** While a tombstone is among an office's own notes, they are launched first, and their transfers pass the others.
 
-**Cost.** Urgent mail waits for receipts and rejections too, which are paced. A queue that has had other offices' notes keeps its turn, or one stolen office could hold up a mailbox's urgent mail.
+**Cost.** Urgent mail then waits for receipts and rejections too, which are paced. A queue that has had other offices' notes keeps its turn, or one stolen office could hold up a mailbox's urgent mail.
 
 **Test.** `mailboxes/cancel_waits_behind_urgent_mail.py`

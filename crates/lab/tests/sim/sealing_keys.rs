@@ -1,6 +1,6 @@
 //! A mailbox keeps every parcel, and their recipient is seized later.
 
-use crate::mailboxes::{MAILBOX, await_held, day, recipient_away, shift, workload};
+use crate::mailboxes::{MAILBOX, THIRD, await_held, day, recipient_away, shift, workload};
 use crate::support::*;
 use splitmesh_lab::sim::Sim;
 use splitmesh_lab::workload::{Action, Node};
@@ -58,6 +58,53 @@ fn a_key_stays_until_the_mailbox_has_passed_on_all_that_it_opens() {
     act(&mut sim, [Action::Start(office(MAILBOX))]);
     sim.run_for(minutes(130));
     assert_eq!((rows_read(&sim), opened(&sim)), (vec![row], 0));
+}
+
+#[test]
+fn a_key_stays_for_as_long_as_its_mail_may_be_held() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send_within(SENDER, RECIPIENT, 100, minutes(300 * 24 * 60));
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Stop(office(MAILBOX))]);
+    for today in (4..290).step_by(4) {
+        set_day(&mut sim, today);
+        shift(&mut sim, RECIPIENT, seconds(10));
+        act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    }
+    act(&mut sim, [Action::Start(office(MAILBOX))]);
+    shift(&mut sim, RECIPIENT, minutes(3));
+    assert_eq!((rows_read(&sim), opened(&sim)), (vec![row], 0));
+}
+
+/// An open bug. Only the recipient has a part in its key.
+#[test]
+#[should_panic(expected = "the expired mail is open")]
+fn expired_mail_stays_shut_though_its_recipient_has_not_run() {
+    let mut sim = recipient_away(&workload());
+    hold(&mut sim);
+    set_day(&mut sim, 40);
+    sim.run_for(minutes(10));
+    assert_eq!(opened(&sim), 0, "the expired mail is open");
+}
+
+/// An open bug. The mailbox says whether it holds any mail, and not for which keys.
+#[test]
+#[should_panic(expected = "the fetched note is open")]
+fn mail_without_room_keeps_no_later_key_from_being_erased() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| office.inbox_limit = Some(1 << 20));
+    let report = sim.send_within(THIRD, RECIPIENT, 2 << 20, minutes(19 * 24 * 60));
+    await_held(&mut sim, &[report]);
+    act(&mut sim, [Action::Stop(office(THIRD)), Action::Stop(office(SENDER))]);
+    set_day(&mut sim, 2);
+    day(&mut sim);
+    let note = hold(&mut sim);
+    for today in [4, 6, 8] {
+        set_day(&mut sim, today);
+        day(&mut sim);
+    }
+    assert_eq!(rows_read(&sim), [note]);
+    assert_eq!(opened(&sim), 0, "the fetched note is open");
 }
 
 #[test]

@@ -1,14 +1,17 @@
 //! The keys that an office's held mail is sealed to. Each is drawn, published, retired and erased, so that a later
 //! seizure of the office opens nothing that its mailbox once held.
 
+use super::Keeping;
 use crate::ids::short_hash;
-use crate::store::{SealingKey, SealingKeys};
+use crate::store::{DAY, SealingKey, SealingKeys};
 use crate::{OfficeTuning, Time};
 use splitmesh_roster::{Identity, NamedMailbox, OfficeId, Roster};
 use splitmesh_sharing::KemKey;
 
+/// No mailbox holds a parcel for so long after its key has retired.
+const MOST_DAYS_RETIRED: u16 = Keeping::MOST_DAYS + 1;
 /// Only a thief who keeps rewriting the profile brings so many about.
-const MOST_KEYS: usize = 64;
+const MOST_KEYS: usize = MOST_DAYS_RETIRED as usize + 32;
 
 #[derive(Clone)]
 pub struct Keyring {
@@ -86,7 +89,8 @@ impl Keyring {
         }
         let is_past = |key: &SealingKey, wait: Time, by: Time| key.retired_at.is_some_and(|at| at + wait <= by);
         keys.retain(|key| {
-            !is_past(key, tuning.sealing_key_grace, review.drained_at) && !is_past(key, tuning.parcel_life, now)
+            !is_past(key, tuning.sealing_key_grace, review.drained_at)
+                && !is_past(key, DAY * MOST_DAYS_RETIRED.into(), now)
         });
         if keys != self.stored.keys {
             return Some(Step::Store(self.changed_to(keys)));

@@ -2,8 +2,8 @@
 
 use super::Office;
 use crate::mailbox::{Address, Disposal, Keeping, parcel_for};
-use crate::store::{Command, Cursor, DAY, Handling, Incoming, ParcelWord};
-use crate::{MAX_FRAME, QueueId, Stream, Time};
+use crate::store::{Command, DAY, Handling, Incoming, Labels, ParcelWord};
+use crate::{MAX_FRAME, Stream, Time};
 use splitmesh_roster::{OfficeId, Update};
 
 /// No tombstone or receipt is longer.
@@ -14,6 +14,7 @@ impl Office {
     pub fn begin_stop(&mut self) {
         self.is_stopping = true;
         self.tell_of_accepted();
+        self.replace_lost_receipts();
         self.deadlines.stamps.hurry();
         self.links.begin_stop();
         self.agenda.wake_all(self.conversations.peers_where(|_, it| it.has_notes_to_leave(self.tasks.durable())));
@@ -37,18 +38,6 @@ impl Office {
 
     pub(super) fn own_mailbox(&self) -> Option<OfficeId> {
         self.mailroom.mailbox(self.id(), self.roster())
-    }
-
-    /// A crash loses the receipts that were being gathered. Those may have told of any queue that has had mail within a
-    /// parcel's life of the latest, or has only skipped. Each comes with the mailbox that is to take the news.
-    pub(super) fn queues_with_lost_receipts(&self, cursors: &[(QueueId, Cursor)]) -> Vec<(QueueId, OfficeId)> {
-        let Some(mailbox) = self.own_mailbox().filter(|_| self.lineage.has_just_crashed()) else { return Vec::new() };
-        let mail =
-            cursors.iter().filter(|(id, _)| !id.stream.is_of_parcels() && ![mailbox, self.id()].contains(&id.peer));
-        let dated = mail.map(|(id, cursor)| (*id, cursor.last_sharing.as_ref().map(|last| last.1)));
-        let latest = dated.clone().filter_map(|(_, at)| at).max().unwrap_or_default();
-        let since = latest.saturating_sub(self.tuning.office.parcel_life);
-        dated.filter(|(_, at)| at.is_none_or(|at| at >= since)).map(|(id, _)| (id, mailbox)).collect()
     }
 
     pub(super) fn greet_mailbox(&mut self) {
@@ -124,7 +113,10 @@ impl Office {
                 Disposal::Open { from } if self.member.is_none() => self.open_parcel(from, parcel, &body),
                 Disposal::Open { from } => self.wake(carrier, |it, cx| it.pass_parcel(cx, from, arrival)),
                 Disposal::Hold { to, quota_bytes, labels } => self.wake(carrier, |it, cx| {
-                    let is_note = parcel.stream == Stream::of_notes() && body.len() <= LONGEST_NOTE;
+                    // Mail waits for its tombstone, which would stop the notes for good.
+                    let is_note = parcel.stream == Stream::of_notes()
+                        && body.len() <= LONGEST_NOTE
+                        && !matches!(labels, Labels::Mail(_));
                     let keeping = Keeping::of(&body);
                     let onward = if is_note {
                         parcel.stream

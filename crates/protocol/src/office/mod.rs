@@ -12,6 +12,7 @@ mod inbox_room;
 mod input;
 mod key_size;
 mod line;
+mod lost_receipts;
 mod mailbox;
 mod member;
 mod outbound;
@@ -65,6 +66,7 @@ pub struct Office {
     findings: FindingsDesk,
     mailroom: Mailroom,
     key_upkeep: sealing_keys::KeyUpkeep,
+    lost_receipts: lost_receipts::LostReceipts,
     deadlines: deadlines::Deadlines,
     conversations: conversations::Conversations,
     agenda: agenda::Agenda,

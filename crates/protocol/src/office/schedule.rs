@@ -68,6 +68,7 @@ impl Office {
         self.lineage.living.first_offset = self.deadlines.first_offset;
         self.lineage.living.dating.checked = self.deadlines.checked_dates();
         let deadline = deadline.min(self.relays_awaited_until().unwrap_or(Time::MAX)).min(self.untold_due());
+        let deadline = deadline.min(self.replace_lost_receipts());
         self.handle_events(self.id());
         // It needs no timer of its own, since pings wake the office every few seconds.
         if self.conversations.trim_if_due(now, &self.tuning.office) {

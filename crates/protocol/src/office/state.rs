@@ -99,6 +99,7 @@ impl Office {
             findings: Default::default(),
             mailroom: Mailroom::new(identity, &config, stored.sealing_keys.clone()),
             key_upkeep: Default::default(),
+            lost_receipts: Default::default(),
             deadlines: Deadlines::new(&stored.header),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),
@@ -147,14 +148,13 @@ impl Office {
         stored.contacts.into_iter().for_each(|(peer, contact)| self.wake(peer, |it, _| it.restore_contact(contact)));
         stored.outbox.into_iter().for_each(|(id, rows)| self.wake(id.peer, |it, _| it.restore_queue(id, rows)));
         stored.cursors.sort_by_key(|(_, cursor)| cursor.rank);
-        let untold = self.queues_with_lost_receipts(&stored.cursors);
+        self.note_lost_receipts(&stored.cursors);
         for (id, cursor) in stored.cursors {
             let inbox = stored.inbox.remove(&id).unwrap_or_default();
             self.wake(id.peer, |it, _| it.restore_cursor(id, cursor, inbox));
         }
         stored.reply_keys.into_iter().for_each(|(peer, key)| self.wake(peer, |it, _| it.restore_reply_key(key)));
         stored.watermarks.into_iter().for_each(|(peer, mark)| self.wake(peer, |it, _| it.restore_watermark(mark)));
-        untold.into_iter().for_each(|(id, mailbox)| self.wake(id.peer, |it, cx| it.tell_again(cx, id, mailbox)));
     }
 
     pub fn id(&self) -> OfficeId {

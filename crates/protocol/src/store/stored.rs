@@ -54,7 +54,7 @@ pub struct StoredQueue {
     pub pending_since_ms: Option<std::num::NonZeroU64>,
     /// The order of one of its messages, which places it among the other queues of its stream.
     pub order: u64,
-    /// `None` unless some of it has been sealed for a mailbox, or is a tombstone that this one holds.
+    /// `None` unless some of it has been sealed for a mailbox, or is a tombstone.
     pub sealed: Option<Box<StoredCopies>>,
 }
 
@@ -75,6 +75,8 @@ pub struct StoredCopies {
     pub last_days: LastDays,
     /// Among a mailbox's notes: for each line of parcels, the position of the last tombstone that it waits for.
     pub held_tombstones: BTreeMap<Stream, u64>,
+    /// Among a sender's notes: no tombstone has this position or a later one.
+    pub own_tombstones_below: u64,
 }
 
 /// The positions of a queue's uncollected messages.
@@ -142,6 +144,10 @@ impl StoredQueue {
         if let Carriage::HeldAhead(_, line) = message.carriage {
             let last = self.sealed.get_or_insert_default().held_tombstones.entry(line).or_default();
             *last = message.position.max(*last);
+        }
+        if let Carriage::TombstoneOf(..) = message.carriage {
+            let below = &mut self.sealed.get_or_insert_default().own_tombstones_below;
+            *below = position.end.max(*below);
         }
         if message.carriage.was_sealed() {
             let copies = self.sealed.get_or_insert_default();

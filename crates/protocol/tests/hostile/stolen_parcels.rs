@@ -14,6 +14,7 @@ use splitmesh_protocol::wire::{
     WordsKey,
 };
 use splitmesh_protocol::{Incarnation, MessageId, OfficeConfig, StoreId, Stream, Time};
+use splitmesh_roster::NamedMailbox;
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Envelope, KemKey, Piece, Priority, Shape, TagKey, encapsulate};
 
@@ -26,12 +27,16 @@ struct Carrier {
     store: StoreId,
     entropy: Seeded,
     carried: u64,
+    line: Stream,
 }
 
 impl Carrier {
     /// It offers the victim all the parcels that it will ever carry.
     fn new(world: &mut World, network: &Founded) -> Self {
-        let stream = Stream::of(&Envelope::of_parcel(Priority::Normal));
+        Self::on_line(world, network, Stream::of_parcels(Priority::Normal))
+    }
+
+    fn on_line(world: &mut World, network: &Founded, stream: Stream) -> Self {
         let offer = Offer { queues: vec![QueueOffer { stream, ..queue_offer(None, 0..0, 0) }], ..Offer::default() };
         let body = world.thief.control(|control| control.offer = Some(offer));
         world.inject(&body);
@@ -47,6 +52,7 @@ impl Carrier {
             store: StoreId::in_roster(roster, VICTIM).unwrap(),
             entropy: Seeded(fastrand::Rng::with_seed(1)),
             carried: 0,
+            line: stream,
         }
     }
 
@@ -91,7 +97,7 @@ impl Carrier {
     }
 
     fn carry(&mut self, world: &mut World, body: Bytes) {
-        let parcel = Content { envelope: Envelope::of_parcel(Priority::Normal), body };
+        let parcel = Content { envelope: self.line.parcel_envelope(), body };
         let bodies = world.thief.carry(Incarnation(0), self.carried, Shape::new(3, 1, 2, 8192).unwrap(), &parcel);
         bodies.iter().for_each(|body| world.inject(body));
         self.carried += 1;
@@ -250,6 +256,36 @@ fn an_office_that_is_nobodys_mailbox_holds_no_parcel() {
     carrier.carry(&mut world, parcel);
     let refused = world.victim.tables.open().cursors.iter().map(|(_, cursor)| cursor.lost.count()).sum::<u64>();
     assert_eq!((refused, world.victim.tables.header.outbox_messages), (1, 0));
+}
+
+/// A line waits for the tombstones of its mail, so the notes must never count as a line of mail.
+#[test]
+fn mail_that_is_left_as_a_note_and_withdrawn_does_not_stop_a_mailbox() {
+    let mut network = NETWORK.clone();
+    network.allow_all_mailboxes().unwrap();
+    let friend = &network.offices[FRIEND.0 as usize];
+    let named = NamedMailbox::new(VICTIM, KemKey::derive(&friend.seed()).public());
+    let profile = network.roster.sign_mailbox(friend, Some(named)).unwrap();
+    network.roster.apply(&profile).unwrap();
+    let mut world = World::new(&network, OfficeConfig::default());
+    world.run_for(Time::from_secs(120));
+    world.introduce_thief();
+    world.is_friend_deaf = true;
+    let public = world.roster.named_mailbox(FRIEND).unwrap().key.clone();
+    let mut carrier = Carrier { public, ..Carrier::on_line(&mut world, &network, Stream::of_notes()) };
+    carrier.secret.theirs = friend.public();
+    for item in [Item::Message { seq: 0, in_doubt: false }, Item::Tombstone(1)] {
+        let header = SealedHeader { erases: Some(1), ..carrier.header(item) };
+        let parcel = carrier.seal(Address { from: STOLEN, to: FRIEND }, &header, &content(0, 0));
+        carrier.carry(&mut world, parcel);
+        world.run_for(Time::from_secs(1));
+    }
+    let held: Vec<_> = world.victim.accepted.iter().map(|(id, _)| *id).filter(|id| id.to == FRIEND).collect();
+    assert_eq!(held.len(), 2);
+    world.is_friend_deaf = false;
+    world.send(FRIEND, VICTIM, 10);
+    world.run_for(Time::from_secs(120));
+    assert!(world.victim.sent(held[1]).message.progress.is_settled(), "the notes wait for themselves");
 }
 
 #[test]

@@ -152,7 +152,7 @@ impl Sender {
         // A queue that waits for memory keeps its turn.
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
         let after = self.departures.next_place(queues);
-        let notes = (0..queues.len()).filter(|at| queues[*at].is_of_own_notes());
+        let notes = (0..queues.len()).filter(|at| queues[*at].has_own_tombstone());
         notes.chain(waiting).chain(after..queues.len()).chain(0..after).find(may_go)
     }
 
@@ -174,7 +174,7 @@ impl Sender {
         let queue = &self.outbox.queues()[at];
         let is_later = |it: &Transfer| match it.queue == queue.id {
             true => it.positions.first().copied() > queue.next(),
-            false if it.queue.stream != queue.id.stream => queue.is_of_own_notes(),
+            false if it.queue.stream != queue.id.stream => queue.has_own_tombstone(),
             false => self.outbox.earlier(at).all(|earlier| earlier.id != it.queue),
         };
         self.transfers.iter().position(is_later).unwrap_or(self.transfers.len())

@@ -11,7 +11,7 @@ use crate::job::Patch;
 use crate::order::QueueKey;
 use crate::store::{CheckedDates, Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
 use crate::wire::{Latest, QueueAck, QueueOffer};
-use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time, Warning};
+use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
@@ -173,9 +173,10 @@ impl Queue {
         !self.unresolved.is_empty() || !self.damaged.is_empty()
     }
 
-    /// They may be tombstones, so they pass even urgent mail. Notes that other offices have left could do so without end.
-    pub fn is_of_own_notes(&self) -> bool {
-        self.id.stream == Stream::of_notes() && !self.rows.accounts.has_held_mail()
+    /// It then passes even urgent mail. Notes that other offices have left could do so without end.
+    pub fn has_own_tombstone(&self) -> bool {
+        let below = self.rows.sealed.as_ref().map_or(0, |copies| copies.own_tombstones_below);
+        self.unresolved.first().is_some_and(|first| first < below) && !self.rows.accounts.has_held_mail()
     }
 
     pub fn is_resolved(&self) -> bool {

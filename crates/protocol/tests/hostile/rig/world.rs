@@ -44,11 +44,13 @@ impl World {
         store: MemoryTables,
         began_at: Option<Time>,
     ) -> Self {
+        let roster = &network.roster;
+        let mailbox = roster.mailbox(FRIEND).and_then(|named| Some(roster.office(named.office())?.name.clone()));
         let mut world = Self {
             now: Time::ZERO,
             began_at,
             victim: Driver::on(store, network, 0, victims_config),
-            friend: Driver::new(network, 1, OfficeConfig::default()),
+            friend: Driver::new(network, 1, OfficeConfig { mailbox, ..OfficeConfig::default() }),
             thief: Thief::new(network),
             is_friend_deaf: false,
             roster: network.roster.clone(),

@@ -114,6 +114,13 @@ test("a token with + and & in it opens the page", async () => {
   await (await open(office)).page.getByRole("heading", { name: "office-3" }).waitFor();
 });
 
+test("a whole link of version 0.6 can be pasted for its token", async () => {
+  const office = network.office(1);
+  const { page } = await open(office, { token: "" });
+  await unlock(page, `${office.api}/#token=${office.token}`);
+  await page.locator("#write").waitFor();
+});
+
 // Only Chromium's driver keeps a profile.
 test("the browser's history has the page, and not its token", { skip: isFirefox }, async () => {
   const [profile, office] = [join(network.dir, "profile"), network.office(1)];

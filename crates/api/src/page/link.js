@@ -52,11 +52,20 @@ export function offerToken(offered) {
   sessionStorage.setItem(OFFERED_AT, `${Date.now()}`);
 }
 
-/** A link from before version 0.7 has its token in the address. This moves it out, to be tried. */
+/**
+ * A link from before version 0.7 has its token in the address.
+ * @param {string} address
+ */
+export function tokenIn(address) {
+  const escaped = /^[^#]*#token=(.+)/.exec(address)?.[1];
+  return escaped?.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16)));
+}
+
+/** Moves a token out of the address bar, to be tried. */
 export function takeTokenFromLink() {
-  const escaped = /^#token=(.+)/.exec(location.hash)?.[1];
-  if (escaped) {
-    offerToken(escaped.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16))));
+  const offered = tokenIn(location.hash);
+  if (offered) {
+    offerToken(offered);
     history.replaceState(null, "", location.pathname);
   }
   guardScreen();

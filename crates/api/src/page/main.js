@@ -262,7 +262,8 @@ for (const tab of tabs) {
 byId("unlock", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   const field = byId("token", HTMLInputElement);
-  if (field.value.trim()) link.offerToken(field.value.trim());
+  const pasted = field.value.trim();
+  if (pasted) link.offerToken(link.tokenIn(pasted) ?? pasted);
   field.value = "";
   followAddress();
 });

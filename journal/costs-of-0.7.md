@@ -1,0 +1,50 @@
+# What 0.7's fixes cost
+
+0.6.0 (b67e1643) and 0.7 (b0251637) ran in turn, 0.6.0 first, on a quiet virtual AMD EPYC of 32 cores. No run is left out.
+Folders were in memory, so **nothing here shows what the added syncs and parity cost on a disk.** [Two earlier measurements](true-answers.md#what-they-cost) had only some of the fixes.
+
+    CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 cargo build --release -p splitmesh -p splitmesh-lab
+
+## The mission
+
+    workloads/measure.py mission --seed N --seconds 40 --drain-s 25 --scratch /dev/shm
+
+3,000 offices and 600 relays, with seeds 81004 to 81006. Every run read all of its 22,276, 22,288 or 22,045 messages, with no breach. The taps kept a tenth of them.
+Each version was judged by its own lab. Waits over the floor are those of a run's second half.
+
+| | 0.6.0 | 0.7 |
+| --- | --- | --- |
+| p99 over the floor | 1.411; 1.382; 1.443 | 1.409; 1.400; 1.455 |
+| the same, ms | 1,711; 1,618; 1,494 | 1,708; 1,640; 1,507 |
+| p50 over the floor | 2.162; 2.081; 2.345 | 2.157; 2.094; 2.358 |
+| the same, ms | 171; 170; 188 | 171; 171; 189 |
+| longest stall, s | 2.6; 2.9; 3.0 | 2.6; 2.9; 3.0 |
+| p50 to `accepted`, ms | 2.44; 2.34; 2.57 | **2.59; 3.16; 2.99** |
+| p99 to `accepted`, ms | 25.1; 13.4; 15.6 | 16.0; 16.1; 15.8 |
+| uplink bytes a byte | 1.679; 1.687; 1.690 | 1.680; 1.688; 1.691 |
+| CPU a message, ms | 39.3; 38.2; 35.5 | 38.3; 39.8; 37.1 |
+| a hub's CPU a message, ms | 7.18; 7.15; 6.37 | 7.04; 7.20; 6.73 |
+| syncs a message | 21.5; 22.0; 21.5 | **23.5; 23.9; 23.3** |
+| a field office's peak memory, MB | 41.2; 41.4; 41.3 | **43.9; 43.8; 44.0** |
+| a relay's | 37.5; 40.1; 37.4 | 37.5; 40.5; 37.7 |
+| a hub's | 113; 113; 104 | **120; 116; 107** |
+
+Waits until read are within 1.4%. Syncs are 8 to 9% more, and an office takes 3 to 6% more memory. CPU is 4% higher in two pairs, and 3% lower in the one with the machine's first run.
+
+## A saturated hub
+
+The real program, with 120 relays. Twenty senders offer a hub 40,000 notes of 4 KB a second for 10 s. Each note that is read is checked for its bytes and order, but there is no drain and no check of secrecy.
+`bench/beside-nats/beside_nats.py` has no such case, so a script imported it and called this, with `load` its built generator. Peak memory is the hub's `VmHWM` at the end.
+
+    Bench(program, None, load, Path("/dev/shm"), Case(20, (0, 0, 0), size=4096, members=M), None).trial("splitmesh", seed, 40000, 10, 0)
+
+Seeds 81014 to 81016, each after a run of the mission:
+
+| | 0.6.0 | 0.7 |
+| --- | --- | --- |
+| one machine: read a second | 19,038; 19,879; 20,295 | 18,461; 21,297; 20,049 |
+| its CPU a message, µs | 291; 274; 269 | 307; 272; 291 |
+| its peak memory, MiB | 249; 216; 245 | 263; 251; 257 |
+| three members: read a second | 2,140; 1,050; 1,562 | 1,126; 1,424; 1,020 |
+| their CPU a message read, ms | 4.9; 8.7; 6.4 | 9.4; 6.9; 10.2 |
+| the highest peak memory, MiB | 218; 242; 199 | 228; 256; 250 |

@@ -15,6 +15,6 @@
 It still went by the machine's count. A sleep of a minute or more now moves its deadline on at once. When the relays tell the time, it moves back by as much as they bear out.
 Leaving every sleep out would have been simpler, but a laptop that slept for a week would then send stale mail.
 
-**Cost.** Each such sleep rewrites the rows that have no stamp, twice. If this start had not heard the time before the sleep, or ends before it hears it again, the sleep counts no more than time switched off does.
+**Cost.** Each such sleep rewrites the rows that have no stamp, twice. If this start had not heard the time before the sleep, the sleep counts no more than time switched off does. Such a start takes no deadline under 7 days.
 
 **Tests.** `clocks/miscounted_sleep_fails_undated_mail.py`, `clocks/true_sleep_expires_undated_mail.py` and `a_sleep_moves_each_unstamped_deadline_once`.

@@ -20,7 +20,7 @@ use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, GivenKey, Header, Incoming, KeyReturn, Keying,
-    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, SealingKeys, Staged, Start, Tables, Upload, UploadId,
+    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, SealingKeys, Sleeps, Staged, Start, Tables, Upload, UploadId,
     Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId, Time};
@@ -373,6 +373,15 @@ impl Tables for Commit<'_> {
 
     fn put_reply_key(&mut self, peer: OfficeId, key: GivenKey) -> Result<()> {
         self.put_record(RecordKey::ReplyKey(peer), Some(Record::ReplyKey(peer, key)))
+    }
+
+    fn sleeps(&mut self) -> Result<Option<Sleeps>> {
+        let Some(Record::Sleeps(sleeps)) = self.store.db.record(RecordKey::Sleeps)? else { return Ok(None) };
+        Ok(Some(sleeps))
+    }
+
+    fn put_sleeps(&mut self, sleeps: Option<Sleeps>) -> Result<()> {
+        self.put_record(RecordKey::Sleeps, sleeps.map(Record::Sleeps))
     }
 
     fn put_replays_until(&mut self, until: Time) -> Result<()> {

@@ -3,11 +3,10 @@
 //! Every clock that it goes by can only be behind: running time, and network time as it was last heard, which leaves
 //! out any sleep since. Every date of an acceptance can only be late.
 
-use super::sleeps::Sleeps;
 use super::stamps::Stamps;
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
-use crate::store::{CheckedDates, ClockOffset, Command, Dating, Deadline, Header, Outgoing, Stamp};
+use crate::store::{CheckedDates, ClockOffset, Command, DATE_AGREEMENT, Dating, Deadline, Header, Outgoing, Stamp};
 use crate::{Office, OfficeTuning, Time};
 
 pub(super) struct Deadlines {
@@ -18,7 +17,8 @@ pub(super) struct Deadlines {
     heard_offset: Option<Time>,
     /// The sleep that `offset` leaves out.
     slept: Time,
-    sleeps: Sleeps,
+    /// The store has left one out of the deadlines that have no stamp.
+    has_uncounted_sleep: bool,
     /// See [`Start::first_offset`](crate::store::Start::first_offset). The first offer does not wait for the store's.
     pub first_offset: Option<ClockOffset>,
     has_accepted: bool,
@@ -64,14 +64,14 @@ impl Office {
 }
 
 impl Deadlines {
-    pub fn new(header: &Header) -> Self {
+    pub fn new(header: &Header, has_uncounted_sleep: bool) -> Self {
         let has_mail = header.outbox_messages > 0;
         Self {
             stamps: Stamps::new(header),
             offset: header.clock_offset.map(|(offset, _)| (offset, false)),
             heard_offset: None,
             slept: Time::ZERO,
-            sleeps: Sleeps::default(),
+            has_uncounted_sleep,
             first_offset: None,
             has_accepted: false,
             dating: Dating::default(),
@@ -87,7 +87,7 @@ impl Deadlines {
 
     /// A member's conversations have changed, and its last commands may never be applied.
     pub fn look_again(&mut self, header: &Header) {
-        let before = std::mem::replace(self, Self::new(header));
+        let before = std::mem::replace(self, Self::new(header, self.has_uncounted_sleep));
         (self.stamps, self.offset, self.clocks) = (before.stamps, header.clock_offset, before.clocks);
         (self.slept, self.is_in_doubt) = (before.slept, before.is_in_doubt);
         self.heard_offset = self.offset.and_then(|(offset, is_fresh)| is_fresh.then_some(offset));
@@ -140,9 +140,10 @@ impl Deadlines {
             return;
         }
         self.stamps.drop_inquiry();
-        // The members' running time has no sleep in it.
-        if let Some(up_to) = self.stamps.last_unstamped().filter(|_| !is_member) {
-            self.sleeps.leave_out(sleep, up_to, self.heard_offset, events);
+        // The members' running time has no sleep in it. A busy office's late turn must not cost a write for each message.
+        if self.stamps.has_unstamped() && !is_member && sleep >= DATE_AGREEMENT {
+            self.has_uncounted_sleep = true;
+            events.apply(Command::LeaveOutSleep { sleep, heard_offset: self.heard_offset });
         }
         if let Some((offset, _)) = self.offset.filter(|_| !is_member) {
             self.offset = Some((offset.saturating_sub(sleep), false));
@@ -155,7 +156,7 @@ impl Deadlines {
         let latest = links.latest_network_time(now);
         self.lacks_time = latest.is_none();
         let may_have_passed = |at| latest.is_none_or(|latest| at <= latest && links.time_may_be_behind());
-        let awaits_relays = self.network.is_some_and(may_have_passed) || !self.sleeps.total().is_zero();
+        let awaits_relays = self.network.is_some_and(may_have_passed) || self.has_uncounted_sleep;
         let awaits_store = self.is_expiring || self.due() <= self.store_time(now);
         self.is_in_doubt = awaits_relays || self.is_in_doubt && awaits_store;
         if !awaits_relays || !links.is_usable() {
@@ -190,7 +191,7 @@ impl Deadlines {
 
     /// It is final, so it waits until each sleep has been counted.
     fn stamp(&self) -> Option<Stamp> {
-        self.stamps.found().filter(|_| self.sleeps.total().is_zero())
+        self.stamps.found().filter(|_| !self.has_uncounted_sleep)
     }
 
     /// In running time.
@@ -212,8 +213,8 @@ impl Deadlines {
         let is_due = |it: &Self| !it.is_expiring && (it.due() <= now || it.stamp().is_some());
         if let Some(network_time) = links.network_time(own_now) {
             let offset = network_time.saturating_sub(now);
-            if !self.sleeps.total().is_zero() {
-                self.sleeps.count(offset, events);
+            if std::mem::take(&mut self.has_uncounted_sleep) {
+                events.apply(Command::CountSleeps { offset });
                 (self.running, self.is_in_doubt) = (Some(Time::ZERO), true);
             }
             let is_true = |(stored, is_fresh): (Time, bool)| is_fresh && stored.abs_diff(offset) < tuning.clock_step;

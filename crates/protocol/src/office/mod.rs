@@ -24,7 +24,6 @@ mod resuming;
 mod schedule;
 mod sealing_keys;
 mod send_memory;
-mod sleeps;
 mod stamps;
 mod state;
 mod status;

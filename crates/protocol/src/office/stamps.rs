@@ -50,8 +50,8 @@ impl Stamps {
         self.wanted > self.stamped
     }
 
-    pub fn last_unstamped(&self) -> Option<u64> {
-        (self.accepted > self.stamped).then_some(self.accepted)
+    pub fn has_unstamped(&self) -> bool {
+        self.accepted > self.stamped
     }
 
     pub fn stamped_up_to(&self) -> u64 {

@@ -100,7 +100,7 @@ impl Office {
             mailroom: Mailroom::new(identity, &config, stored.sealing_keys.clone()),
             key_upkeep: Default::default(),
             lost_receipts: Default::default(),
-            deadlines: Deadlines::new(&stored.header),
+            deadlines: Deadlines::new(&stored.header, stored.has_uncounted_sleep),
             conversations: Conversations::new(now, rng),
             agenda: Agenda::default(),
             inbound: Inbound::new(

@@ -4,7 +4,7 @@ use super::accept::Spares;
 use super::inbox::Arrival;
 use super::{
     Change, ClockOffset, Command, Context, EpochState, Era, Header, MAX_REJECTION, Start, Tables, Upload, accept,
-    claims, inbox, leases, outbox, parcels, uploads,
+    claims, inbox, leases, outbox, parcels, sleeps, uploads,
 };
 use crate::Time;
 
@@ -101,8 +101,8 @@ fn carry_out<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { network_time } => set_clock(tables.header(), context.now, *network_time),
-        Command::PostponeUnstamped(by) => outbox::move_unstamped(tables, u64::MAX, |at| at.saturating_add(*by))?,
-        Command::AdvanceUnstamped(up_to, by) => outbox::move_unstamped(tables, *up_to, |at| at.saturating_sub(*by))?,
+        &Command::LeaveOutSleep { sleep, heard_offset } => sleeps::leave_out(tables, sleep, heard_offset)?,
+        &Command::CountSleeps { offset } => sleeps::count(tables, offset)?,
         Command::DoubtClock(sleep) => doubt_clock(tables.header(), *sleep),
         Command::KeyPatch(id, patch) => return outbox::key_patch(tables, *id, patch),
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,

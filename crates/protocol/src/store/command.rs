@@ -236,9 +236,14 @@ pub enum Command {
     /// What was sealed until this network time may have been opened by a run that has been undone.
     DoubtParcelsUntil(Time),
     /// Leaves a sleep out of the deadlines that have no stamp.
-    PostponeUnstamped(Time),
-    /// Counts it after all, for the mail up to this order.
-    AdvanceUnstamped(u64, Time),
+    LeaveOutSleep {
+        sleep: Time,
+        heard_offset: Option<Time>,
+    },
+    /// Counts them after all, as far as network time less running time bears them out.
+    CountSleeps {
+        offset: Time,
+    },
     /// Comes before the `ForgetCursor`s that it covers.
     SetWatermark(OfficeId, Watermark),
 }
@@ -331,7 +336,7 @@ impl Command {
             | Self::MarkQuiet { .. } => {}
             Self::ForgetWords(..) | Self::SetReplyKey(..) | Self::SetSealingKeys(_) | Self::TellOfLack(..) => {}
             Self::SettleArrived { .. } => {}
-            Self::DoubtParcelsUntil(_) | Self::PostponeUnstamped(_) | Self::AdvanceUnstamped(..) => {}
+            Self::DoubtParcelsUntil(_) | Self::LeaveOutSleep { .. } | Self::CountSleeps { .. } => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
@@ -408,7 +413,7 @@ impl Command {
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
             Self::TellOfFetching | Self::SetSealingKeys(_) | Self::TellOfLack(..) => None,
-            Self::PostponeUnstamped(_) | Self::AdvanceUnstamped(..) => None,
+            Self::LeaveOutSleep { .. } | Self::CountSleeps { .. } => None,
             Self::DoubtParcelsUntil(_) => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. }

@@ -54,6 +54,7 @@ pub struct MemoryTables {
     backlogs: BTreeMap<OfficeId, Backlog>,
     usage: OutboxUsage,
     last_arrivals: BTreeMap<OfficeId, Time>,
+    sleeps: Option<super::Sleeps>,
     replays_until: Option<Time>,
     leases: BTreeMap<LeaseKey, Lease>,
     decided_claims: BTreeMap<u16, DecidedClaims>,
@@ -82,6 +83,7 @@ impl MemoryTables {
             cursors: self.cursors.clone().into_iter().collect(),
             watermarks: self.watermarks.clone(),
             last_arrivals: self.last_arrivals.clone(),
+            has_uncounted_sleep: self.sleeps.is_some(),
             replays_until: self.replays_until,
             reply_keys: self.reply_keys.clone(),
             key_return: self.key_return,
@@ -314,6 +316,15 @@ impl Tables for MemoryTables {
 
     fn put_reply_key(&mut self, peer: OfficeId, key: super::GivenKey) -> Result<()> {
         self.reply_keys.insert(peer, key);
+        Ok(())
+    }
+
+    fn sleeps(&mut self) -> Result<Option<super::Sleeps>> {
+        Ok(self.sleeps.clone())
+    }
+
+    fn put_sleeps(&mut self, sleeps: Option<super::Sleeps>) -> Result<()> {
+        self.sleeps = sleeps;
         Ok(())
     }
 

@@ -24,6 +24,7 @@ mod parcels;
 mod rejections;
 mod rows;
 mod sealing_keys;
+mod sleeps;
 mod stored;
 mod tables;
 #[cfg(test)]
@@ -63,6 +64,7 @@ pub use rows::{
 pub(crate) use rows::{charge_for, inbox_disk_for};
 pub(crate) use sealing_keys::SealingKey;
 pub use sealing_keys::SealingKeys;
+pub use sleeps::Sleeps;
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
 pub use trail::{Evidence, Run, Trail};

@@ -23,6 +23,7 @@ pub struct Stored {
     pub reply_keys: BTreeMap<OfficeId, super::GivenKey>,
     pub key_return: Option<KeyReturn>,
     pub sealing_keys: super::SealingKeys,
+    pub has_uncounted_sleep: bool,
     pub replays_until: Option<crate::Time>,
     pub last_arrivals: BTreeMap<OfficeId, crate::Time>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,

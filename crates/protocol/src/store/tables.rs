@@ -116,6 +116,9 @@ pub trait Tables {
     /// Those that it replaces are erased.
     fn put_sealing_keys(&mut self, keys: &SealingKeys) -> Result<(), Self::Error>;
     fn put_reply_key(&mut self, peer: OfficeId, key: GivenKey) -> Result<(), Self::Error>;
+    fn sleeps(&mut self) -> Result<Option<super::Sleeps>, Self::Error>;
+    /// `None` deletes.
+    fn put_sleeps(&mut self, sleeps: Option<super::Sleeps>) -> Result<(), Self::Error>;
     fn put_replays_until(&mut self, until: crate::Time) -> Result<(), Self::Error>;
     /// The date at which mail last arrived there, roughly.
     fn last_arrival(&mut self, to: OfficeId) -> Result<Option<crate::Time>, Self::Error>;

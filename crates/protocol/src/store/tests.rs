@@ -185,13 +185,15 @@ fn a_sleep_moves_each_unstamped_deadline_once() {
         payer: Payer::default(),
     };
     let [sleep, true_sleep] = [3, 1].map(Time::from_secs);
-    let accept = Command::Accept((0..3000).map(draft).collect());
-    for command in [accept, Command::PostponeUnstamped(sleep), Command::AdvanceUnstamped(2000, true_sleep)] {
+    let accept = |numbers: std::ops::Range<u64>| Command::Accept(numbers.map(draft).collect());
+    let leave_out = |heard_offset| Command::LeaveOutSleep { sleep, heard_offset };
+    let count = || Command::CountSleeps { offset: true_sleep };
+    for command in [accept(0..2000), leave_out(Some(sleep)), accept(2000..3000), leave_out(None), count(), count()] {
         apply(&mut tables, &context, &command).unwrap();
     }
     assert_eq!(tables.sent.len(), 3000);
     for (id, sent) in &tables.sent {
-        let left_out = if id.seq < 2000 { sleep - true_sleep } else { sleep };
+        let left_out = if id.seq < 2000 { 2 * sleep - true_sleep } else { sleep };
         assert_eq!(sent.message.deadline, Deadline::Running(deadline(id.seq) + left_out));
     }
 }

@@ -3,7 +3,7 @@
 //! A message names the digest of the one before it in its queue, so one digest covers a whole run. The recipient keeps
 //! each run's last, and the sender's store compares that with its own row before it records an arrival.
 
-use super::{Cursor, Outgoing, Tables};
+use super::{Cursor, Incoming, Outgoing, Tables};
 use crate::QueueId;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,17 @@ pub struct Run {
 pub struct Trail(Vec<Run>);
 
 impl Trail {
+    /// For a cursor that was lost. Each message that is left, with its digest, is a run of its own.
+    pub fn of_inbox(messages: impl IntoIterator<Item = (Incoming, u64)>) -> Self {
+        let run = |(Incoming { position, piece, .. }, digest)| {
+            let start = position.saturating_sub(piece.map_or(0, |piece| piece.of.index.into()));
+            Run { start, last: position, digest }
+        };
+        let mut runs: Vec<_> = messages.into_iter().filter(|(it, _)| !it.is_inner_piece()).map(run).collect();
+        runs.sort_unstable();
+        Self(runs.split_off(runs.len().saturating_sub(RUNS_KEPT)))
+    }
+
     /// For each message that is delivered.
     pub fn follow(&mut self, position: u64, seq: u64, envelope: &Envelope) {
         if envelope.link.is_none() {

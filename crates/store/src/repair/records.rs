@@ -9,7 +9,7 @@ use crate::tables::files::{UPLOAD_PREFIX, staged_name};
 use crate::tables::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, Totals};
 use crate::{Result, history};
 use splitmesh_placement::MemberId;
-use splitmesh_protocol::store::{Contact, Cursor, EpochState, Era, Incoming, Rejections, Staged, Start};
+use splitmesh_protocol::store::{Contact, Cursor, EpochState, Era, Incoming, Rejections, Staged, Start, Trail};
 use splitmesh_protocol::{Incarnation, QueueId, Ranges};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,7 +40,11 @@ pub fn leave_group(copy: &Database, totals: &mut Totals, member: MemberId) -> Re
 /// Each stands past its queue's last whole message in the inbox. The pieces beyond that come again.
 fn add_cursors(copy: &Database, totals: &mut Totals, records: &[Record]) -> Result<()> {
     let (mut queues, mut rank) = (BTreeMap::<QueueId, Vec<Incoming>>::new(), 0);
-    copy.visit(|InboxRow { message, .. }| queues.entry(message.queue()).or_default().push(message))?;
+    let mut digests = BTreeMap::new();
+    copy.visit(|InboxRow { message, digest, .. }| {
+        digests.extend(digest.map(|digest| (message.order, digest)));
+        queues.entry(message.queue()).or_default().push(message);
+    })?;
     for record in records {
         match record {
             Record::Cursor(queue, cursor) => (_, rank) = (queues.remove(queue), rank.max(cursor.rank)),
@@ -60,7 +64,8 @@ fn add_cursors(copy: &Database, totals: &mut Totals, records: &[Record]) -> Resu
             // What lay in a gap may have been collected, rejected or skipped.
             let known_from = present.within(0..next).last().map_or(next, |unbroken| unbroken.start);
             let rejections = (known_from > 0).then(|| Box::new(Rejections::unknown_below(known_from)));
-            let cursor = Cursor { next, rejections, known_from, rank, era, last_seq, ..Cursor::default() };
+            let trail = Trail::of_inbox(messages.iter().filter_map(|it| Some((*it, *digests.get(&it.order)?))));
+            let cursor = Cursor { next, rejections, known_from, rank, era, last_seq, trail, ..Cursor::default() };
             rewrite(copy, &Record::Cursor(queue, cursor))?;
         }
     }

@@ -10,7 +10,7 @@ use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, GivenKey, Header, Incoming, KeyReturn, Lease,
-    LeaseKey, Numbering, Outgoing, Progress, SealingKeys, Start, Stored, Upload, UploadId, Watermark,
+    LeaseKey, Numbering, Outgoing, Progress, SealingKeys, Sleeps, Start, Stored, Upload, UploadId, Watermark,
 };
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -429,6 +429,7 @@ pub enum Record {
     SealingKeys(SealingKeys),
     ReplaysUntil(Time),
     LastArrival(OfficeId, Time),
+    Sleeps(Sleeps),
 }
 
 /// Where a member's store stands in its office's log.
@@ -465,6 +466,7 @@ pub enum RecordKey {
     SealingKeys,
     ReplaysUntil,
     LastArrival(OfficeId),
+    Sleeps,
 }
 
 impl Record {
@@ -478,6 +480,7 @@ impl Record {
             Self::Members(..) => RecordKey::Members,
             Self::Upload(id, _) => RecordKey::Upload(*id),
             Self::ReplyKey(peer, _) => RecordKey::ReplyKey(*peer),
+            Self::Sleeps(_) => RecordKey::Sleeps,
             Self::ReplaysUntil(_) => RecordKey::ReplaysUntil,
             Self::LastArrival(to, _) => RecordKey::LastArrival(*to),
             Self::Lacking(_) => RecordKey::Lacking,
@@ -500,6 +503,7 @@ impl Record {
             Self::Upload(id, upload) => stored.usage.set_upload(id, Some(&upload)),
             Self::SealingKeys(keys) => stored.sealing_keys = keys,
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
+            Self::Sleeps(_) => stored.has_uncounted_sleep = true,
             Self::ReplaysUntil(until) => stored.replays_until = Some(until),
             Self::LastArrival(to, date) => drop(stored.last_arrivals.insert(to, date)),
             Self::Start(start) => stored.starts.push(start),

@@ -25,7 +25,9 @@ impl Queue {
     /// office's. The ack then says of all that had yet to be delivered that it was skipped, and may have arrived.
     pub(super) fn discount_impostors<'a>(&mut self, cx: &mut Context, ack: &'a QueueAck) -> Cow<'a, QueueAck> {
         let password = cx.lineage.start(self.id.incarnation).and_then(|start| start.password_for(cx.peer));
-        if password.is_none() || self.id.stream.is_of_parcels() || ack.authors == Some(Authors::of(password)) {
+        // A cursor that a repair has made names nobody, so only its digests count.
+        let names_no_other = ack.authors.is_none_or(|authors| authors == Authors::of(password));
+        if password.is_none() || self.id.stream.is_of_parcels() || names_no_other {
             return Cow::Borrowed(ack);
         }
         let arrived: Ranges =

@@ -38,3 +38,4 @@ A restart loses those since then, but for each cursor's last. That only leaves d
 if its channel has had mail since it was forgotten; or if its start had stopped cleanly before the backup, since such mail needs [a digest](../digests.md).
 
 **Tests.** `forgotten_mail_reads_collected_beside_some_that_never_arrived` and `forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived`.
+`rollbacks/backup_after_restart_fails_collected_mail.py` shows the last case, and is expected to fail.

@@ -15,3 +15,6 @@ The simulator's checker now allows that mark.
 **What is left.** Relays hear of deliveries at most every 30 s. A rollback to the middle of a run, which then crashed or lost its link before any later delivery was told, still looks like a power cut.
 
 **Test.** `a_replay_after_a_rollback_that_no_relay_remembers_is_marked`.
+
+**An independent tester (a model) read the change to the simulator's checker.** It must allow the new mark, but it allows more than the office sets: any mail that is sealed before the recipient's next start,
+and not only until it has heard the time. It also takes the office's word that the relays had forgotten it. Both can hide only a needless mark, and no missing one.

@@ -10,8 +10,8 @@
 - A plain store writes content without parity again as it opens, 4 MiB a commit. In the background, a reader could have taken moved content for damaged.
 - A member's blob keeps its address, and `Report::GivenParity` replaces its copies. So no row changes, and a reader that races with it only tries again.
 
-**Test.** `damage/bad_blocks_add_up.py`, `no_one_bad_block_costs_a_released_store_any_mail`, `a_bad_block_that_has_been_read_is_written_again` and `a_late_report_of_a_bad_block_changes_no_space_that_was_freed`.
+**Test.** `damage/bad_blocks_add_up.py`, `upgrades/power_cuts_while_mail_gets_parity.py`, `no_one_bad_block_costs_a_released_store_any_mail`, `a_bad_block_that_has_been_read_is_written_again` and `a_late_report_of_a_bad_block_changes_no_space_that_was_freed`.
 
 **Cost.** The first start after the upgrade reads and writes all stored mail, and members send theirs to each other once. Neither was timed.
 
-**Left.** With no room for new mail, old mail waits for its parity: until the next start, at a plain office. That does not read its bodies unasked, nor a parity that it does not need.
+**Left.** Without [ample room](parity-takes-the-room-for-mail.md), old mail waits for its parity: until the next start, at a plain office. That does not read its bodies unasked, nor a parity that it does not need.

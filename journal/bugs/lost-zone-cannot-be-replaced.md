@@ -8,4 +8,4 @@
 
 **Test.** `members/lost_zone_cannot_be_replaced.py`. It now also asserts the refusal without the flag, and that earlier mail arrives.
 
-**A wrong turn.** The test first ran `replace` in the instant of the loss. The leader still logged a removal, which took effect once the majority was back, so the new folder served for a moment and erased itself. The office went on with one member fewer. The test now waits until the office has stopped.
+**A wrong turn.** The test was made to wait until the office had stopped, which hid [a bug](remade-member-is-removed.md).

@@ -155,15 +155,16 @@ impl Repairer {
         lacks_parity: fn(&Blob) -> bool,
         with_parity: fn(&[u8]) -> Vec<u8>,
     ) -> Result<Step, S::Error> {
+        // Parity doubles a short message, and must not take the room for new mail.
         let can_take =
-            |&id: &MemberId| members.is_verified(id) && members.takes_new_mail(id) && !members.is_leaving(id);
+            |&id: &MemberId| members.is_verified(id) && members.room(id) == Room::Ample && !members.is_leaving(id);
         let takers = members.ids().filter(can_take);
         let is_due = self.parity_pass_at <= now && members.are_enough(takers.clone());
         let Some((mut next, has_met_any)) = self.parity_pass.filter(|_| is_due) else { return Ok(Step::Idle) };
         let page = shelf.list(next, PAGE)?;
         let is_wanted = |blob: &Blob| blob.copies.iter().any(|copy| members.has(copy.member)) && lacks_parity(blob);
         let (has_met_any, end) = (has_met_any || page.iter().any(is_wanted), page.last().map(|last| last.address + 1));
-        let (is_last_page, ample) = (page.len() < PAGE, takers.filter(|id| members.room(*id) == Room::Ample).count());
+        let (is_last_page, ample) = (page.len() < PAGE, takers.count());
         let step = self.copy(members, page, &mut next, shelf, |blob, listed| {
             is_wanted(blob).then(|| Write {
                 listed: members.ids().filter(|id| !can_take(id)).collect(),

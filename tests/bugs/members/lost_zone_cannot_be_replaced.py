@@ -22,7 +22,6 @@ def test():
     lost = [4] if CONTROL else [3, 4]
     for number in lost:
         net.members[number - 1].kill()
-    until(lambda: CONTROL or not net.listing(survivor)["serving"], 30, "the office does not stop")
     for number in lost:
         new = survivor.at(net.home / f"new-{number}", f"127.0.0.1:{next(net.ports)}")
         command = "member replace", number, "--out", new.dir, "--api", new.address

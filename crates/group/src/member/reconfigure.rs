@@ -4,6 +4,7 @@
 
 pub mod requests;
 
+use super::committing::barrier::confirm_lead;
 use super::committing::sequencer::submit;
 use super::process::Process;
 use super::report::margin::linked;
@@ -24,6 +25,7 @@ enum Step {
     Change(ChangeMembers<MemberId, BasicNode>),
     HandOver,
     Log(Command),
+    RetireDead(MemberId),
 }
 
 /// Takes the next step in the background, unless one is under way. `absent` have been out of the view for a while.
@@ -37,9 +39,18 @@ pub fn advance(process: &Arc<Process>, raft: &Raft, absent: &BTreeSet<MemberId>)
             Step::Change(wanted) => _ = change(&process, &raft, &membership, wanted).await,
             Step::HandOver => _ = hand_over(&process, &raft, |_| true).await,
             Step::Log(command) => _ = timeout(process.tuning.disk_patience / 2, submit(&process, command)).await,
+            Step::RetireDead(member) => {
+                _ = timeout(process.tuning.disk_patience / 2, retire(&process, member, Condition::Dead)).await;
+            }
         }
         drop(turn);
     });
+}
+
+/// A leader that has just lost its majority must log none: it would take effect once the member had been made again.
+async fn retire(process: &Arc<Process>, member: MemberId, condition: Condition) -> Option<()> {
+    timeout(process.tuning.disk_patience / 2, confirm_lead(process)).await.ok()??;
+    submit(process, Command::retire(member, condition)).await.then_some(())
 }
 
 fn next_step(process: &Process, membership: &Membership, absent: &BTreeSet<MemberId>) -> Option<Step> {
@@ -58,7 +69,7 @@ fn next_step(process: &Process, membership: &Membership, absent: &BTreeSet<Membe
     };
     let mut dead = declared.into_iter().filter(is_new).filter(|&member| process.is_silent(member));
     if let Some(member) = dead.find(|&member| object_to_removal(process, member).is_none()) {
-        return Some(Step::Log(Command::retire(member, Condition::Dead)));
+        return Some(Step::RetireDead(member));
     }
 
     let is_slow = |&member: &MemberId| pulse_of(process, member).is_some_and(|pulse| pulse.is_slow);

@@ -12,7 +12,7 @@ use crate::tables::rows::{Filed, InboxRow, OutboxRow};
 use crate::{Commit, Result, Store};
 use splitmesh_placement::{Claims, MemberId, Named, Table};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Content, Tables};
+use splitmesh_protocol::store::{Content, PARITY_BYTES, Tables};
 use std::collections::BTreeMap;
 
 const ROWS_IN_COMMIT: usize = 512;
@@ -39,6 +39,16 @@ impl Database {
             Ok(())
         })?;
         Ok(claims)
+    }
+}
+
+impl Commit<'_> {
+    /// Parity doubles a short message. So that it stops no mail, it leaves as much room as all of it would take.
+    fn can_spare_room(&mut self, bytes: u64) -> Result<bool> {
+        let (header, to_key) = (self.totals.header, self.usage().to_key());
+        let all_parity = PARITY_BYTES * (2 * header.outbox_messages + header.inbox_messages + self.totals.documents);
+        let room = self.store.file.disk(self.totals.space + space(&self.written))?.inbox_room();
+        Ok(room >= bytes + self.room_for_keys(to_key) + all_parity && self.lacks_room(bytes)?.is_none())
     }
 }
 
@@ -152,7 +162,7 @@ impl Renewal {
         if old.is_placed() {
             return unless_damaged(insist(&self.source.file, read)).map(Some);
         }
-        let stays = old.has_parity || commit.lacks_room(old.len.into())?.is_some();
+        let stays = old.has_parity || !commit.can_spare_room(old.len.into())?;
         Ok(if stays { None } else { read().ok().map(Some) })
     }
 

@@ -14,7 +14,7 @@ pub use image::Image;
 pub use log::{Frames, LogSums, Version, mend_log};
 pub use summed_log::SummedLog;
 
-use super::pages::{Page, Written, stored_checksum};
+use super::pages::{Page, Written, is_sound, stored_checksum};
 use crate::repair::CHECKED_WHOLE;
 use image::Logged;
 use slot::{Slot, WITNESS_PAGE};
@@ -221,6 +221,24 @@ fn mend_stale_pages(dir: &Path, slot: &Slot, image: Image) -> io::Result<usize> 
     written.recall(dir, || true);
     let image = image.knowing(written);
     slot.survey(&image).mend(&image)
+}
+
+/// Whether a checkpoint of this log was cut off: the database is whole with it, and has older pages without it.
+pub fn is_half_copied(dir: &Path, log: &str) -> io::Result<bool> {
+    let (Some(slot), mut image) = (Slot::latest(dir), Image::open_with(dir, log)?) else { return Ok(false) };
+    image.go_to(slot.position)?;
+    let (mut logged, mut copied) = ([0; _], [0; _]);
+    for number in image.numbers().filter(|&number| image.logged(number).is_some()) {
+        image.read(number, image.logged(number), &mut logged)?;
+        let is_older = match image.read(number, None, &mut copied) {
+            Ok(()) => copied != logged && is_sound(slot.checksum_key, number, &copied),
+            Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
+        };
+        if is_older {
+            return Ok(slot.survey(&image).is_whole());
+        }
+    }
+    Ok(false)
 }
 
 /// For a database that has just been made. A page can go bad before its first start.

@@ -1,6 +1,6 @@
 //! An operator's changes of members, as the leader takes them. `None` means that they may be asked for again.
 
-use super::{change, object_to_removal, settled, why_mail_would_stop};
+use super::{change, object_to_removal, retire, settled, why_mail_would_stop};
 use crate::agreed::checkpoint::Checkpoint;
 use crate::agreed::entry::{Command, Condition, MemberId, next_index};
 use crate::agreed::roll::MOST_TOLERATED;
@@ -54,7 +54,7 @@ pub async fn remove(process: &Arc<Process>, member: MemberId, condition: Conditi
         return Some(objection);
     }
     if applied.roll.condition(member) < Some(condition) {
-        submit(process, Command::retire(member, condition)).await.then_some(())?;
+        retire(process, member, condition).await?;
     }
     let mut checkpoints = process.applied.subscribe();
     let removal = checkpoints.wait_for(|checkpoint| checkpoint.has_removed(member));

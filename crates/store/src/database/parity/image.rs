@@ -40,7 +40,11 @@ pub struct Image {
 impl Image {
     /// Without any of the log.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        let log = dir.join(database::LOG_FILE);
+        Self::open_with(dir, database::LOG_FILE)
+    }
+
+    pub fn open_with(dir: &Path, log: &str) -> io::Result<Self> {
+        let log = dir.join(log);
         let log = log.try_exists()?.then(|| File::open(log)).transpose()?.map(Arc::new);
         let database = File::options().read(true).write(true).open(dir.join(database::FILE))?.into();
         Ok(Self { database, log, position: Position::default(), logged: BTreeMap::new(), written: Arc::default() })

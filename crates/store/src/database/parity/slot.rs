@@ -145,6 +145,10 @@ impl Survey {
         self.bad.is_empty() && self.rest.clone().solve(&[]).is_none()
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.bad.is_empty() && !self.is_outdated()
+    }
+
     /// Writes every bad page anew, or none, and says how many.
     pub fn mend(&self, image: &Image) -> io::Result<usize> {
         let is_right = |(&number, page): (&u32, &Page)| {

@@ -127,6 +127,11 @@ pub trait Replica: Send + Sync + 'static {
     /// The log keeps all that follows it.
     fn checkpoint(&self) -> Option<Vec<u8>>;
 
+    /// Whether that was read under the same key as the log. Otherwise a header that does not open may be sound.
+    fn proves_the_key(&self) -> bool {
+        false
+    }
+
     /// Applies all of `batch` together with [`Progress::checkpoint`], and returns a digest for each delivery.
     /// It retries by itself, and need not sync: the log is replayed after a power cut.
     ///
@@ -175,6 +180,7 @@ pub(crate) trait AnyReplica: Send + Sync {
     fn checkpoint(&self) -> Option<Vec<u8>>;
     fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Option<Vec<Digest>>>;
     fn confirm(&self, batch: u64);
+    fn proves_the_key(&self) -> bool;
     fn holdings(&self) -> Holdings;
     fn is_intact(&self) -> BoxFuture<'_, bool>;
     fn is_whole(&self) -> bool;
@@ -207,6 +213,10 @@ impl<R: Replica> AnyReplica for Boxing<R> {
 
     fn is_intact(&self) -> BoxFuture<'_, bool> {
         Box::pin(self.0.is_intact())
+    }
+
+    fn proves_the_key(&self) -> bool {
+        self.0.proves_the_key()
     }
 
     fn is_whole(&self) -> bool {

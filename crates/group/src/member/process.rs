@@ -185,7 +185,7 @@ impl Process {
         let Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade } = parts;
         let stored = stored_checkpoint(&*replica, seat.group)?;
         // A lone member's replica is synced with each commit, though an earlier version's was not.
-        let has_copies = seat.has_company || stored.is_some() && upgrade.is_none();
+        let has_copies = seat.has_company || stored.is_some() && upgrade.is_none() && replica.proves_the_key();
         let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix).with_copies(has_copies);
         let memory = disk.memory(&format!("splitmesh-{:016x}-{}", seat.group, seat.member));
         let log = Arc::new(Log::open(segments(LOG), segments(ARCHIVE), memory, tuning.tick).await?);

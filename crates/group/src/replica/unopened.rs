@@ -31,6 +31,10 @@ impl Replica for Unopened {
         false
     }
 
+    fn proves_the_key(&self) -> bool {
+        true
+    }
+
     fn is_whole(&self) -> bool {
         false
     }

@@ -158,6 +158,10 @@ impl Replica for Toy {
         !self.with_store(|store| store.is_corrupt()) || self.disk.0.lock().hides_damage
     }
 
+    fn proves_the_key(&self) -> bool {
+        true
+    }
+
     fn is_whole(&self) -> bool {
         self.can_write() && !self.is_damaged()
     }

@@ -125,6 +125,10 @@ impl Replica for StoreReplica {
         !is_suspect && tokio::task::spawn_blocking(check).await.unwrap_or(false)
     }
 
+    fn proves_the_key(&self) -> bool {
+        true
+    }
+
     fn is_whole(&self) -> bool {
         !self.shared.store.is_disk_failing.load(Relaxed) && !self.is_damaged()
     }

@@ -6,11 +6,11 @@
 
 | check | now |
 | --- | --- |
-| The lab's rule for rescues | A rescue is a breach if nothing but six jammers went wrong. It allowed 24. |
+| The lab's rule for rescues | In a run of real processes, a rescue is a breach if nothing but six jammers went wrong. It allowed 24. |
 | The simulator's | So is any rescue once the faults are over, unless the recipient has started again since the last plan. It allowed one for each message. With no excuse at all, seed 299 of 400 failed: its recipient keeps shifts, and came back with other links than the plan was made for. With that one excuse, seeds 400 to 1,599 have no such breach, and nor has 1073312. |
 | `slow_clock_after_days_off` | It does not restart the recipient, and passed 10 runs of 10. |
 | The test of a jammer that spares echoes | 5 minutes, for 8. |
-| `pages_go_bad_under_load` | `outvoted_total` must rise, unless the member's log names its catalog. It passed 20 of 20, so we have not seen that excuse used. |
+| `pages_go_bad_under_load` | `outvoted_total` must rise. |
 | `pause_puts_off_repair`, `k1_replay_frees_a_listed_block` | The first has its first order of faults. Each fails when its bug is put back. |
 | The outside check's audit | It waives only an office that it has restarted. |
 
@@ -47,3 +47,33 @@
 `note_stops_a_file_for_good` passes with its bug put back. Since its port at 12db6f3b, the room that returns is more than the old margin asked. `unfinished_file_raises_the_room_a_note_needs` fails with that bug, and passed 10 of 10 without it.
 
 `altered_backup_is_restored` demands exit 1, the cause in words, and an empty `data`. The others in [the](fixes-of-0.7.md#tests-that-are-looser-than-before) two [lists](true-answers.md#tests-that-are-looser-than-before) are as they were.
+
+## A second reading
+
+An independent tester (a model), who wrote none of these changes, read them against their first forms. The tester ran no Rust or browser test, so those verdicts come from reading, and the counts of seeds and of planted bugs above are unchecked.
+
+| still looser than at first | how |
+| --- | --- |
+| The lab's rule for rescues | Any other fault, even one killed relay, brings back the 24. Since ef787bc4 so does every simulated run. Its unit test shows that it can fail. |
+| The simulator's | It acts only after `declare_faults_over`, which only the explorer calls. So no checker sees a needless rescue in a scripted or played run. Its first form had no excuse. The new one has no count, and lasts until the sender meets the recipient's new start. |
+| `mail_moves_while_half…` | It is the third test that was given an anchor, and the tables above leave it out. So they do the outage tests that strike two operators for one, whose first form is `one_unsteady_operator_stays_out_of_plans`. |
+
+| as strict, or stricter | why |
+| --- | --- |
+| `pages_go_bad_under_load` | It still excused a member whose log named its catalog. With the catalog's own page spoilt, none of three members named it or restarted. The excuse is gone. |
+| `slow_clock_after_days_off`, `altered_backup_is_restored`, and the three new scripts | They are as described, and each passed. `two_restart_together…` allows any mark once the third member has restarted. |
+| The jammer's 5 minutes, `pause_puts_off_repair`, the outside check's waiver, `bring_up`, both checks of stock | They are as described. No planted bug shows that the comparison of frames can fail. |
+| `killed_restore_revives_token` | With its new moment for the kill, it shows the bug on 0.3 and 0.4, and passes now. |
+| `upgrade_keeps_the_logs_end_on_one_disk` | Both changes are to its set-up. The first member must still exit for lack of disk and the others upgrade, and the verdict is the same. It passed. The tester did not run it with its bug put back. |
+| `running_network` | Stricter. It has every step, repeats each note under its key, refuses extra mail, and gives the members one try. Its move to `rig/upgrade.py` changed no verdict. |
+| `handover.test.js` | It follows the page's new words and one more step, and keeps each assertion. |
+| `a_start_repairs_the_live_tables…` | It demands one exact outcome for each place. For the first page that is now a repair, which the scrub then checks. |
+| `groups_and_one_way_tokens` | Each expected value is still exact. A delete of another's mail gets 204 for 403, and the mail must still be there. |
+| `bad_history_page_stops_page` | 613ed304 let `doctor` be silent. e680c20f demands its word again, for damage beyond the parity. |
+| `doctor`'s credentials, and the three scripts that count two readings | The first has two cases for one. The others strike as far into the upload as before. |
+| The batch in `rig/holdings.py` | Each note must still be found by its key, with its ledger. None is now a single send. |
+| `offices_that_are_never_on_together…` | Four ledgers for five, since the cancel now takes its message's place. It asserts that. |
+| The tests that went with K26's note | They tested the note. The two scripts of unmarked repeats stay, and must now pass. |
+| The runner's three tries | Only an open bug that did not show is run again. No failure is. |
+
+The testers' edits of their own scripts were not read. `mailbox_replays_after_live_snapshot` also passes if the mail never comes again, and in a like set-up it did not within 70 s.

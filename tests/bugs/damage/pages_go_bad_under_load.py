@@ -43,14 +43,13 @@ def test():
             return member.said("database is damaged")
 
         def is_back(member=member):
-            # No metric would do: a member whose copies' catalog is damaged too starts itself again.
             since_damage = member.logged().rpartition("database is damaged")[2]
             return '"phase":"Serving"' in since_damage.partition("taking a snapshot")[2] and member.serves()
 
         until(has_noticed, 120, "no damage was met", 0.2)
         if not within(is_back, 120):
             return f"a damaged member does not come back: {member.last_words()}"
-        if not member.metric("outvoted_total") and not member.said("catalog"):
+        if not member.metric("outvoted_total"):
             return f"a member started again, though only its database was damaged: {member.last_words()}"
         net.healthy()
     is_over.set()

@@ -1,12 +1,17 @@
 # A new sealing key restarts a message on its way to the mailbox
 
-Found by an independent tester (a model) in 0.7.0. 3f4b90cd made it. **It is open.**
+Found by an independent tester (a model) in 0.7.0. 3f4b90cd made it.
 
 **How it shows.** A message needs several of its sender's daily shifts to cross to the mailbox, and its recipient renews its key each day. It begins again in each shift, and is never held. Its sender keeps it, and it reads `waiting`.
 
 **Cause.** The sender withdraws a parcel whose key has retired, however much of it has left. The mailbox would refuse it, since that key is about to be erased.
 
-**No fix was tried.** Keeping one more key only moves the limit by a day. The capsule would have to travel apart from the body, so that it alone is made again, which changes the parcel's format.
-Undoing the renewal would leave all held mail open to a later seizure, which is worse.
+**Fix.** A sender tells the mailbox for whom it has parcels under way. The recipient renews its key only once its mailbox says that none is, or on the key's 30th day. No parcel is taken that was refused before.
 
-**Test.** `mailboxes/new_sealing_key_restarts_a_deposit.py` is expected to fail.
+**Set aside.** Keeping one more key only moves the limit by a day. A capsule that travels apart from its body would need another format of parcel.
+
+**Cost.** Two fields in control frames. A sender that stays off with mail half sent, or a mailbox that is off, can make one key serve for 30 days.
+
+**What is left.** The mailbox has this only in memory, and one member does not know another's senders. So the message can still begin again after the mailbox restarts, or if it has members.
+
+**Test.** `mailboxes/new_sealing_key_restarts_a_deposit.py`

@@ -5,6 +5,7 @@
 //! | the sender | finds the recipient away | `absence` |
 //! | | seals its mail, at a pace that the mailbox can take | `depositor`, `pace` |
 //! | the mailbox | holds a parcel, or refuses it | `mailroom` |
+//! | | knows for whom one is under way | `deposits` |
 //! | the recipient | opens mail, and answers with receipts | `opener` |
 //! | | renews and erases the keys that mail is sealed to | `keyring` |
 //!
@@ -13,6 +14,7 @@
 
 mod absence;
 mod depositor;
+mod deposits;
 mod keyring;
 mod mailroom;
 mod opener;
@@ -22,6 +24,7 @@ mod rejection_note;
 
 pub(crate) use absence::Absence;
 pub(crate) use depositor::{Depositor, SealingTurn, parcel_for};
+pub(crate) use deposits::Deposits;
 pub use keyring::Keyring;
 pub(crate) use keyring::{Review, Step};
 pub(crate) use mailroom::{Disposal, Mailroom};

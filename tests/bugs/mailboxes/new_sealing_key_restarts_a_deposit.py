@@ -1,4 +1,3 @@
-# Expected to fail: begins again
 """A message needs three of its sender's shifts to reach the mailbox. Its recipient has a shift each day too, in which
 it renews its sealing key.
 

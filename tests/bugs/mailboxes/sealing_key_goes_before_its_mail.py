@@ -1,8 +1,8 @@
 """Promise: "The mailbox keeps a message until its deadline", and "mail arrives in the recipient's next shift"
 (docs/mailboxes.md).
 
-Trigger: mail with a deadline of 90 days is held. Its recipient has a shift while the mailbox is down, and is then away
-for 32 days. --control: for 25.
+Trigger: mail with a deadline of 90 days is held. A month later its recipient has a shift while the mailbox is down, and
+is then away for 32 days. --control: for 25.
 """
 
 import time
@@ -18,13 +18,13 @@ def test():
     a.await_state(a.send(b, b"no hurry", f"&deadline_s={90 * 86400}"), "held")
     a.stop()
     box.stop()
-    net.set_day(2)
+    net.set_day(31)
     time.sleep(3)
     b.start()
     b.ready()
     time.sleep(8)
     b.stop()
-    net.set_day(2 + (25 if CONTROL else 32))
+    net.set_day(31 + (25 if CONTROL else 32))
     time.sleep(3)
     b.start()
     b.ready()

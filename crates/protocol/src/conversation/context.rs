@@ -58,6 +58,9 @@ pub(crate) struct Headroom {
     pub may_speculate: bool,
     /// One conversation at a time holds mail in memory to seal it.
     pub may_seal: bool,
+    /// This office is a mailbox, and a parcel is under way to it: from the peer, and for the peer.
+    pub awaits_parcel_from: bool,
+    pub awaits_parcel_for: bool,
     /// By priority: too many sealed copies wait for the peer's mailbox.
     pub mailbox_is_behind: [bool; 3],
     pub past_limit: crate::store::AccountMask,
@@ -143,6 +146,10 @@ pub(crate) enum Event {
     HoldsNoNotes {
         holds_mail: bool,
     },
+    /// As this office's mailbox, it has no parcel for it under way.
+    AwaitsNoParcel,
+    /// It has parcels for these under way to this office.
+    DepositsFor(Vec<OfficeId>),
     /// The peer has had mail from an incarnation that this store does not know.
     StoreIsBehind(Latest),
     /// A share has taken so much more memory.

@@ -8,6 +8,7 @@ use super::send::Path;
 use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
 use crate::ids::short_hash;
+use crate::mailbox::Deposits;
 use crate::store::Losses;
 use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
 use crate::{OfficeTuning, Time};
@@ -110,6 +111,21 @@ impl Conversation {
             self.sender.set_their_budget_spent(frame.is_budget_spent == Some(true));
             if let Some(holds_mail) = frame.holds_mail {
                 cx.emit(Event::HoldsNoNotes { holds_mail });
+            }
+            if frame.awaits_parcel == Some(false) {
+                cx.emit(Event::AwaitsNoParcel);
+            }
+            if frame.deposits_for.is_some() || cx.room.awaits_parcel_from {
+                cx.emit(Event::DepositsFor(
+                    frame
+                        .deposits_for
+                        .iter()
+                        .flatten()
+                        .take(Deposits::MOST_OF_ONE_SENDER)
+                        .copied()
+                        .map(splitmesh_roster::OfficeId)
+                        .collect(),
+                ));
             }
             if frame.owes_nothing.is_some() {
                 self.receiver.drop_logged();
@@ -301,6 +317,8 @@ impl Conversation {
             }
             frame.owes_nothing = (owed.is_some() && self.sender.has_left_transfers_behind()).then_some(true);
             frame.holds_mail = owed.and_then(|_| self.sender.holds_mail(cx));
+            frame.awaits_parcel = (owed.is_some() && cx.is_peers_mailbox()).then_some(cx.room.awaits_parcel_for);
+            frame.deposits_for = self.sender.deposits_for().filter(|_| frame.sealed_len() < LONGEST_BODY / 2);
             let is_answer = owed.is_some() || asks && self.receiver.ask_at.is_some();
             if self.withheld.is_some() {
                 frame.ack = Some(self.receiver.refusal(now, &mut self.rng));

@@ -12,6 +12,12 @@ use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
 
+impl Context<'_> {
+    pub(super) fn is_peers_mailbox(&self) -> bool {
+        self.links.roster().named_mailbox(self.peer).is_some_and(|named| named.office() == self.lineage.office)
+    }
+}
+
 impl Conversation {
     /// For the conversation with the office that passes parcels on.
     pub fn next_parcel(&mut self, cx: &mut Context) -> Option<Arrival> {

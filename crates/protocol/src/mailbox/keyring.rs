@@ -29,13 +29,15 @@ pub(crate) struct Review<'a> {
     pub network_time: Time,
     /// When its mailbox last said that it holds no mail, in network time.
     pub drained_at: Time,
+    /// Its mailbox has just said that no parcel is under way.
+    pub may_renew: bool,
     pub tuning: &'a OfficeTuning,
 }
 
 pub(crate) enum Step {
     Draw,
     Store(SealingKeys),
-    /// A key is due to go, unless the mailbox still holds mail.
+    /// A key is due to go, unless the mailbox still holds mail, or to be replaced, unless it awaits some.
     AskMailbox,
 }
 
@@ -71,15 +73,15 @@ impl Keyring {
     pub(crate) fn next_step(&self, review: &Review) -> Option<Step> {
         let Review { network_time: now, tuning, .. } = *review;
         let current = self.current(review.published).filter(|_| review.wants_mailbox);
-        let is_old = |key: &SealingKey| {
-            let age = now.abs_diff(key.drawn_at);
-            age >= tuning.sealing_key_life && age >= tuning.sealing_key_spacing * review.roster.offices().count() as u32
-        };
-        if review.wants_mailbox && current.is_none_or(is_old) {
+        let age = current.map_or(Time::MAX, |key| now.abs_diff(key.drawn_at));
+        let is_due = review.wants_mailbox
+            && age >= tuning.sealing_key_life
+            && age >= tuning.sealing_key_spacing * review.roster.offices().count() as u32;
+        if is_due && (review.may_renew || age >= tuning.parcel_life) {
             return Some(Step::Draw);
         }
         if self.stored.keys.len() == usize::from(current.is_some()) {
-            return None;
+            return is_due.then_some(Step::AskMailbox);
         }
         let (mut keys, published) = (self.stored.keys.clone(), review.published.map(|named| short_hash(&named.key)));
         for (key, (hash, _)) in keys.iter_mut().zip(&self.keys[1..]) {
@@ -95,7 +97,7 @@ impl Keyring {
         if keys != self.stored.keys {
             return Some(Step::Store(self.changed_to(keys)));
         }
-        keys.iter().any(|key| is_past(key, tuning.sealing_key_grace, now)).then_some(Step::AskMailbox)
+        (is_due || keys.iter().any(|key| is_past(key, tuning.sealing_key_grace, now))).then_some(Step::AskMailbox)
     }
 
     pub(crate) fn with_drawn(&self, seed: [u8; 32], review: &Review) -> SealingKeys {

@@ -1,6 +1,6 @@
 //! An office's part in mailboxes: it names its own, says what becomes of each parcel, and gives conversations their turns to seal.
 
-use super::{Address, Addressee, Keyring, SealingTurn};
+use super::{Address, Addressee, Deposits, Keyring, SealingTurn};
 use crate::link_manager::LinkManager;
 use crate::store::{Labels, SealingKeys};
 use crate::{MailboxStatus, OfficeConfig, OfficeName, OfficeTuning, Time};
@@ -26,6 +26,7 @@ pub(crate) struct Mailroom {
     name: Option<String>,
     quota_bytes: u64,
     keyring: Keyring,
+    pub deposits: Deposits,
     /// The roster in which its profile was last found true.
     checked_digest: Option<u64>,
     fetching_until: Time,
@@ -49,6 +50,7 @@ impl Mailroom {
             name,
             quota_bytes,
             keyring: Keyring::new(identity, keys),
+            deposits: Deposits::default(),
             checked_digest,
             fetching_until,
             tell_of_fetching_at: Time::ZERO,

@@ -109,6 +109,9 @@ impl Office {
                 }
                 disposal => disposal,
             };
+            if let Disposal::Hold { to, .. } = disposal {
+                self.mailroom.deposits.on_arrived(carrier, to);
+            }
             match disposal {
                 Disposal::Open { from } if self.member.is_none() => self.open_parcel(from, parcel, &body),
                 Disposal::Open { from } => self.wake(carrier, |it, cx| it.pass_parcel(cx, from, arrival)),

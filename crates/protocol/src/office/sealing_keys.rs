@@ -2,9 +2,11 @@
 
 use super::Office;
 use crate::job::{Job, Work};
+use crate::links::backoff;
 use crate::mailbox::{Review, Step};
 use crate::store::{Command, SealingKeys};
 use crate::{Task, Time};
+use splitmesh_roster::OfficeId;
 
 #[derive(Default)]
 pub(super) struct KeyUpkeep {
@@ -12,8 +14,11 @@ pub(super) struct KeyUpkeep {
     paused_until: Time,
     last_command: u64,
     ask_mailbox_at: Time,
+    /// Since the keys last changed.
+    asks: u32,
     /// See [`Review::drained_at`].
     drained_at: Time,
+    may_renew_until: Time,
 }
 
 impl Office {
@@ -28,6 +33,7 @@ impl Office {
             wants_mailbox: self.mailroom.wants_mailbox(),
             network_time,
             drained_at: if published.is_some() { self.key_upkeep.drained_at } else { network_time },
+            may_renew: self.now < self.key_upkeep.may_renew_until,
             tuning: &self.tuning.office,
         })
     }
@@ -43,7 +49,10 @@ impl Office {
             Some(Step::Store(keys)) if self.links.roster_is_confirmed() => self.store_sealing_keys(keys),
             Some(Step::Store(_)) => self.links.confirm_roster(self.now),
             Some(Step::AskMailbox) if self.now >= self.key_upkeep.ask_mailbox_at => {
-                self.key_upkeep.ask_mailbox_at = self.now + self.tuning.office.inquiry_pauses[0];
+                let (tuning, upkeep) = (&self.tuning.office, &mut self.key_upkeep);
+                upkeep.ask_mailbox_at =
+                    self.now + backoff(tuning.sealing_key_grace, upkeep.asks, tuning.inquiry_pauses[0]);
+                upkeep.asks += 1;
                 self.greet_mailbox();
             }
             Some(Step::AskMailbox) | None => {}
@@ -65,11 +74,17 @@ impl Office {
             self.events.apply(Command::SetSealingKeys(keys));
             self.handle_events(self.id());
             self.key_upkeep.last_command = self.tasks.issued();
+            (self.key_upkeep.ask_mailbox_at, self.key_upkeep.asks) = (Time::ZERO, 0);
         }
     }
 
     pub(super) fn on_mailbox_drained(&mut self) {
         self.key_upkeep.drained_at = self.links.network_time(self.now).unwrap_or_default();
-        self.key_upkeep.ask_mailbox_at = Time::ZERO;
+    }
+
+    pub(super) fn on_no_parcel_awaited(&mut self, peer: OfficeId) {
+        if self.own_mailbox() == Some(peer) {
+            self.key_upkeep.may_renew_until = self.now + self.tuning.office.sealing_key_grace;
+        }
     }
 }

@@ -189,6 +189,8 @@ impl Office {
                 && self.links.rules_are_confirmed(self.now)
                 && (self.lineage.highest_epoch.is_some() || is_planted(Bug::RulesNeedNoWitness)),
             may_seal: self.mailroom.may_seal(peer),
+            awaits_parcel_from: self.mailroom.deposits.has_one_from(peer),
+            awaits_parcel_for: self.mailroom.deposits.has_one_for(peer),
             mailbox_is_behind: self.mailbox_is_behind(peer),
             past_limit: self.excess.accounts,
             stamped_up_to: self.deadlines.stamps.stamped_up_to(),
@@ -276,6 +278,8 @@ impl Office {
             }
             Event::Challenged => self.inbound.on_challenge(now, &self.tuning.office),
             Event::HoldsNoNotes { holds_mail } => self.on_no_notes(peer, holds_mail),
+            Event::AwaitsNoParcel => self.on_no_parcel_awaited(peer),
+            Event::DepositsFor(addressees) => self.mailroom.deposits.set(peer, addressees),
             Event::Answered => self.outbound.on_answered(peer),
             Event::StoreIsBehind(latest) => {
                 let last = MessageId { from: self.id(), to: peer, incarnation: latest.incarnation, seq: latest.seq };

@@ -84,6 +84,12 @@ pub struct Control {
     /// The speaker is the hearer's mailbox, and has passed on all its notes. It tells whether any parcel is left.
     #[n(20)]
     pub holds_mail: Option<bool>,
+    /// The offices for which the speaker has parcels under way to the hearer, as their mailbox.
+    #[n(21)]
+    pub deposits_for: Option<Vec<u32>>,
+    /// The speaker is the hearer's mailbox. It tells whether a sender last said that of the hearer.
+    #[n(22)]
+    pub awaits_parcel: Option<bool>,
     /// The speaker's uplink is thin, so an offer is to list about this many queues.
     #[n(14)]
     pub most_queues: Option<u16>,
@@ -462,6 +468,8 @@ impl Control {
             token: None,
             owes_nothing: None,
             holds_mail: None,
+            deposits_for: None,
+            awaits_parcel: Some(true),
             most_queues: None,
             lacks_reply_key: None,
             reply_key: None,

@@ -3,7 +3,7 @@
 use super::Sender;
 use super::queue::Queue;
 use crate::conversation::{Context, Keys};
-use crate::mailbox::{Addressee, Depositor, Heard, Receipt, SealingTurn, Words};
+use crate::mailbox::{Addressee, Depositor, Deposits, Heard, Receipt, SealingTurn, Words};
 use crate::store::{Load, Loaded, Message, Reason};
 use crate::{QueueId, Ranges, Stream, Time};
 use bytes::Bytes;
@@ -110,9 +110,15 @@ impl Sender {
 
     /// See [`Control::holds_mail`](crate::wire::Control::holds_mail).
     pub fn holds_mail(&self, cx: &Context) -> Option<bool> {
-        cx.links.roster().named_mailbox(cx.peer).filter(|named| named.office() == cx.lineage.office)?;
         let is_held = |queue: &Queue| queue.id.stream.is_of_parcels() && !queue.is_empty();
-        self.notes().all(Queue::is_empty).then(|| self.outbox.queues().iter().any(is_held))
+        (cx.is_peers_mailbox() && self.notes().all(Queue::is_empty)).then(|| self.outbox.queues().iter().any(is_held))
+    }
+
+    /// See [`Control::deposits_for`](crate::wire::Control::deposits_for).
+    pub fn deposits_for(&self) -> Option<Vec<u32>> {
+        let under_way = self.transfers.iter().filter_map(|it| it.addressees.first().filter(|_| it.unsent_bytes() > 0));
+        Some(Vec::from_iter(under_way.take(Deposits::MOST_OF_ONE_SENDER).map(|it| it.office.0)))
+            .filter(|it| !it.is_empty())
     }
 
     pub fn has_notes(&self) -> bool {

@@ -48,3 +48,23 @@ Seeds 81014 to 81016, each after a run of the mission:
 | three members: read a second | 2,140; 1,050; 1,562 | 1,126; 1,424; 1,020 |
 | their CPU a message read, ms | 4.9; 8.7; 6.4 | 9.4; 6.9; 10.2 |
 | the highest peak memory, MiB | 218; 242; 199 | 228; 256; 250 |
+
+The members' median was 28% lower, among runs that vary twofold. So five more pairs ran on a fresh machine of the same kind, with seeds 81017 to 81021:
+
+| | 0.6.0 | 0.7 |
+| --- | --- | --- |
+| one machine: read a second | 20,939; 18,801; 23,981; 23,604; 24,137 | 22,191; 24,769; 23,690; 24,961; 22,075 |
+| its CPU a message, µs | 262; 286; 234; 235; 233 | 258; 229; 223; 216; 263 |
+| its peak memory, MiB | 222; 248; 208; 213; 232 | 243; 237; 201; 213; 271 |
+| three members: read a second | 3,419; 1,313; 798; 834; 948 | 2,817; 2,655; 998; 1,250; 1,254 |
+| their CPU a message read, ms | 3.0; 7.3; 12.5; 11.9; 10.6 | 3.6; 4.0; 10.3; 8.2; 8.3 |
+| the highest peak memory, MiB | 225; 225; 215; 219; 215 | 233; 220; 229; 242; 240 |
+| both trials, with starting and stopping their networks, s | 31.7; 31.3; 32.0; 34.3; 34.0 | **38.9; 39.5; 36.2; 40.2; 35.6** |
+
+We expected a cost from AES-256-GCM-SIV on links, the members' parity file and one more hash of each body. None shows in the rates, though this much noise could hide one.
+Over all eight runs, the median went from 20,617 to 22,133 a second on one machine, and from 1,182 to 1,252 with members. The earlier loss of 18% did not repeat.
+
+Two things were not traced:
+
+- **In both versions, three members under this overload read about 6% of what one machine does.** We did not look for the highest rate that they hold with such notes.
+- **0.7 takes about 7 s longer outside the timed 20 s,** by the medians. That part starts and stops a network four times, and warms up twice.

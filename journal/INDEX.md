@@ -10,7 +10,11 @@ Each replaces what earlier pages say of its subject.
 | --- | --- |
 | [fixes-of-0.7](fixes-of-0.7.md) | What the fixes bred and cost, the tests that changed, and the leads |
 | [true-answers](true-answers.md) | The same for the fixes of wrong answers |
-| [promises-after-the-short-guides](promises-after-the-short-guides.md) | Promises of 0.6 that the guides must state again |
+| [the-hard-remainder](the-hard-remainder.md), [costs-of-0.7](costs-of-0.7.md) | The same for the bugs that needed new mechanisms, and what all of it costs |
+| [loosened-tests](loosened-tests.md), [brief-and-documents](brief-and-documents.md) | Eased checks, gaps to the brief, and documents that disagreed |
+| [digests](digests.md), [sealing-keys](sealing-keys.md) | Thieves who have an office's disk |
+| [roster-proofs](roster-proofs.md), [members-stops](members-stops.md) | What no design can help, with referees' verdicts |
+| [promises-after-the-short-guides](promises-after-the-short-guides.md) | Promises of 0.6 that the guides had dropped |
 | [body-parity](body-parity.md), [hedged-draws](hedged-draws.md) | Bad blocks of bodies, and keys in memory images |
 | [one-row-for-a-message](one-row-for-a-message.md), [cancels-erase-held-mail](cancels-erase-held-mail.md), [explored-mailbox-faults-meet-mail](explored-mailbox-faults-meet-mail.md) | States, and held mail |
 | [one-key-one-request](one-key-one-request.md), [guard-in-its-own-session](guard-in-its-own-session.md) | Idempotency keys, and `recv --exec` |

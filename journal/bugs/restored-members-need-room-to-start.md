@@ -1,0 +1,13 @@
+# A restored backup of members does not start on a nearly full disk
+
+Found by an independent tester (a model) in 0.7.0. It is open.
+
+**Promise.** On a full disk "the office still starts, its inbox can be read and collected" (docs/store.md).
+
+**How it shows.** A backup of members is restored with 20 MiB to spare, and `restore` says that the office can be started. The office exits, and blames an upgrade. Nothing is lost, and it starts with the 128 MiB that docs/members.md asks for.
+
+**Cause.** Since [a restore makes no second copy](restore-needs-more-disk-than-told.md), the first start must move the bodies (`renew_content`, crates/store/src/content/renewal.rs). Those commits are refused on a nearly full disk.
+
+**Fix.** None yet. That move could use the store's reserve, or `restore` could ask for the room.
+
+**Test.** `backups/restored_members_need_room_to_start.py`

@@ -77,3 +77,4 @@ An independent tester (a model), who wrote none of these changes, read them agai
 | The runner's three tries | Only an open bug that did not show is run again. No failure is. |
 
 The testers' edits of their own scripts were not read. `mailbox_replays_after_live_snapshot` also passes if the mail never comes again, and in a like set-up it did not within 70 s.
+Made to demand that the mail comes again within its 60 s, it failed 10 runs of 10. So it checks no mark today. The cause was not looked for, and the script is unchanged.

@@ -14,4 +14,4 @@ Found by an independent tester (a model). It came with [the fix for retired keys
 
 **What is left.** If the first ban too was made after the draft, the office still refuses the list. A thief of the retired key could have signed it to free that relay.
 
-**Test.** `jammers/absent_office_misses_a_ban.py`
+**Test.** `jammers/absent_office_misses_a_ban.py`. What is left has `jammers/absent_office_keeps_a_lifted_ban.py`, which is expected to fail. No fix of it was attempted.

@@ -47,6 +47,18 @@ fn planted_bugs_are_caught() {
     }
 }
 
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_removal_that_ends_just_after_two_disks_fail_loses_no_blob() {
+    world::run(39833).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "more or less on its disk")]
+fn no_stray_block_stays_on_a_members_disk() {
+    world::run(60564).unwrap();
+}
+
 /// `SEEDS=0..100000 THREADS=4 cargo test --release -p splitmesh-placement -- --ignored`
 #[test]
 #[ignore = "takes minutes"]

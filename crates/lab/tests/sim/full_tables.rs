@@ -182,6 +182,12 @@ fn every_fate_is_heard_and_mail_goes_on_in_all_cases() {
 }
 
 #[test]
+#[should_panic(expected = "reads (DeliveredAndForgotten")]
+fn a_thin_recipient_with_a_full_table_tells_of_all_that_it_collected() {
+    Case { table: TABLES[0], route: Route::ThinRecipient, rejects: false, loses_news: false }.run().unwrap();
+}
+
+#[test]
 fn a_table_that_uncollected_mail_has_filled_says_so_and_lets_urgent_mail_pass() {
     let mut sim = Case { table: TABLES[0], route: Route::Direct, rejects: false, loses_news: false }.network();
     act(&mut sim, [Action::Start(office(RECIPIENT))]);

@@ -8,6 +8,11 @@
 
 **Cause.** It came with bd698029. Each text goes in an urgent note of its own, which no budget holds back.
 
-**Fix.** While either office's budget is spent, only the rejections of urgent mail leave. The rest wait with ordinary mail, and their messages read `delivered` until then.
+**Fix.** While either office's budget is spent, ordinary mail's rejections gather in ever fewer notes: the first goes at once, and the pause doubles from 30 s.
+The first fix held them all, so they read `delivered` until the month's end (`sending/spent_budget_hides_a_rejection.py`).
+
+**Cost.** About 35 KB of the reserve for each note, and under twenty notes a month for each sender, counted anew at a start.
+
+**What is left.** A later rejection reads `delivered` until its pause ends, which is at most about as long as the rejections have gone on.
 
 **Test.** `sending/rejections_pass_a_spent_budget.py`.

@@ -1,4 +1,3 @@
-# Expected to fail: a rejected note reads delivered
 """An office whose monthly budget is spent rejects an ordinary note. Its sender must hear of that.
 
 --control: it has no budget.

@@ -12,7 +12,7 @@ use crate::store::{Command, Era, GivenKey, Incoming};
 use crate::wire::{Control, Heard, RejectionNote, Words};
 use crate::{Ranges, Stream, Time, Warning};
 use splitmesh_roster::{OfficeId, PublicKey, Roster};
-use splitmesh_sharing::KemKey;
+use splitmesh_sharing::{KemKey, Priority};
 
 /// A note's room, and the most that its parts take of that besides texts.
 const NOTE_BYTES: usize = 60 << 10;
@@ -25,6 +25,9 @@ const MOST_EARLY_WORDS: usize = 256;
 const LONGEST_KEY: usize = 1216;
 /// The shares of a short note are about 32 KB. Direct notes take a tenth of the uplink, since they pass all mail.
 const UPLINK_BYTES_PER_NOTE: usize = 320_000;
+/// Between notes of ordinary mail while a budget is spent. It doubles, so that a month has under twenty.
+const FIRST_SPARING_PAUSE: Time = Time::from_secs(30);
+const LONGEST_SPARING_PAUSE: Time = Time::from_secs(7 * 86_400);
 
 #[derive(Default)]
 pub(super) struct RejectionMail {
@@ -32,6 +35,9 @@ pub(super) struct RejectionMail {
     direct: Untold,
     by_mailbox: Untold,
     next_direct_at: Time,
+    /// The notes that have passed a spent budget, and when the next may.
+    sparing_notes: u32,
+    next_sparing_at: Time,
     /// The peer has been there since words last left, so they go again at `retell_at` unless it has answered.
     has_peer_been: bool,
     retell_at: Time,
@@ -249,9 +255,16 @@ impl Conversation {
         if mailbox.is_some() && key.is_none() {
             *untold = Untold::default();
         }
-        // Notes pass a spent budget, so words wait for it as the mail that they answer would.
-        let may_go = |stream: Stream| self.sender.budgets_allow(cx, stream.priority());
-        let words_at = if untold.has_any(may_go) { words_at } else { Time::MAX };
+        // Notes pass a spent budget, so the words of mail that would wait for it gather in ever fewer.
+        if self.sender.budgets_allow(cx, Priority::Normal) {
+            (mail.sparing_notes, mail.next_sparing_at) = (0, Time::ZERO);
+        }
+        let may_go = |stream: Stream| stream.priority() == Priority::Urgent || cx.now >= mail.next_sparing_at;
+        let words_at = match () {
+            _ if untold.is_empty() => Time::MAX,
+            _ if untold.has_any(may_go) => words_at,
+            _ => words_at.max(mail.next_sparing_at),
+        };
         let answer_at = (mail.heard_at + cx.tuning.sealed_receipt_delays[0]).max(paced_at);
         let mut wake_at = words_at.min(if mail.heard.is_empty() { Time::MAX } else { answer_at });
         if cx.now >= wake_at || is_stopping {
@@ -260,6 +273,10 @@ impl Conversation {
                 .then(|| words_page(untold, may_go, &self.receiver.cursors, &mut room));
             let is_last = !untold.has_any(may_go) || words.is_none();
             let note = RejectionNote { words: words.unwrap_or_default(), heard: mail.heard_page(&mut room) };
+            if is_last && note.words.iter().any(|it| !self.sender.budgets_allow(cx, it.queue.0.priority())) {
+                let pause = crate::links::backoff(FIRST_SPARING_PAUSE, mail.sparing_notes, LONGEST_SPARING_PAUSE);
+                (mail.sparing_notes, mail.next_sparing_at) = (mail.sparing_notes + 1, cx.now + pause);
+            }
             if !note.words.is_empty() {
                 let [first, longest] = cx.tuning.retelling_pauses;
                 let pause = crate::links::backoff(first, mail.retellings, longest);
@@ -292,6 +309,7 @@ impl Conversation {
             && !mail.has_note_to_leave(cx.durable)
             && mail.pace.is_paid(cx.now)
             && cx.now >= mail.next_direct_at
+            && mail.sparing_notes == 0
             && self.receiver.cursors.unheard().next().is_none();
         self.rejection_mail = (!is_over).then_some(mail);
         wake_at

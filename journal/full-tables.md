@@ -30,6 +30,9 @@ The room for urgent mail had the same flaw: cursors are made at the offer, so a 
 
 **Still a limit.** 4,096 queues with uncollected mail make new ones wait, now as `recipient_full`. Keeping cursors on disk was not tried. Each delivery is decided in memory, and without a bound a stolen office could fill that.
 
+**Tried, and undone.** Cursors with uncollected mail were left out of the count, so that only the inbox's disk bounded them. No queue then waited. But a stolen office's 32,000 notes took 9.7 MB of memory,
+about 300 bytes each with no bound, and each took longer than the last. `queues_with_uncollected_mail_are_limited_too_and_go_on_once_it_is_collected` failed. A fix must load cursors from the store on demand.
+
 ## Order by number
 
 | option | flaw |

@@ -39,3 +39,5 @@ if its channel has had mail since it was forgotten; or if its start had stopped 
 
 **Tests.** `forgotten_mail_reads_collected_beside_some_that_never_arrived` and `forgotten_mail_stays_in_doubt_if_some_of_it_never_arrived`.
 `rollbacks/backup_after_restart_fails_collected_mail.py` shows the last case, and is expected to fail.
+
+**That case was not attempted.** To take the recipient's word with no digest would let a thief who has the store forge `delivered`. The watermark must keep forgotten cursors' last runs, which changes the store's format.

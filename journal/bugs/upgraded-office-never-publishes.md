@@ -13,6 +13,8 @@
 **Fix.** (a) While such relays hold publication up, the office shakes hands with one at a time: at once after each that is upgraded, and otherwise down to one a minute. They do not simply lapse, since "Published" would then be said while they still ran the old version.
 (b) A relay's word on an office lapses after 15 minutes, and a sender ignores it for as long after a frame from that office.
 
-**What is left.** A sender that has not heard from the office in its present run can still say `other_version` for up to 30 minutes after the upgrade.
+That left a restarted sender wrong for 30 minutes (`restarted_sender_reads_other_version.py`). So a relay now answers only when it next meets the office under another version. The true reason thus comes later: over 240 relays after 50 s, where it took 2.
+
+**What is left.** A word that was true when it came counts for 15 minutes, or until a frame from that office.
 
 **Tests.** `upgraded_office_never_publishes.py`, `upgraded_office_reads_other_version.py`

@@ -302,9 +302,13 @@ impl Links {
             None => None,
         };
         if let Some(who) = who {
-            self.other_versions.meet(now, key, &self.roster);
+            self.other_versions.meet(key, &self.roster);
             self.warn_sparingly(now, Warning::OtherVersion(who));
         }
+    }
+
+    pub fn note_ask_for_unlinked(&mut self, from: OfficeId, office: OfficeId) {
+        self.other_versions.note_ask(from, office, &self.roster);
     }
 
     /// Admits, keeps or closes a link by what the roster now says of its key.

@@ -257,16 +257,12 @@ impl Relay {
     }
 
     fn deliver(&mut self, now: Time, link: LinkId, from: OfficeId, via: Option<Slot>, to: OfficeId, body: &[u8]) {
-        match self.offices.route(now, from, via, to, body) {
-            Err(NoRoute::NotLinked) if via.is_none() && self.asks_other_version(now, to, body) => {
-                self.forward(now, link, from, Ok(link), &Frame::Deliver { from: to, via, body: Body::OTHER_VERSION });
-            }
-            next => self.forward(now, link, from, next, &Frame::Deliver { from, via, body }),
+        let next = self.offices.route(now, from, via, to, body);
+        if matches!((&next, via), (Err(NoRoute::NotLinked), None)) && matches!(Body::parse(body), Ok(Body::Control(_)))
+        {
+            self.links.note_ask_for_unlinked(from, to);
         }
-    }
-
-    fn asks_other_version(&self, now: Time, to: OfficeId, body: &[u8]) -> bool {
-        self.links.other_versions.has_met(now, to, self.roster()) && matches!(Body::parse(body), Ok(Body::Control(_)))
+        self.forward(now, link, from, next, &Frame::Deliver { from, via, body });
     }
 
     fn forward(&mut self, now: Time, link: LinkId, from: OfficeId, next: Result<LinkId, NoRoute>, frame: &Frame) {
@@ -567,6 +563,14 @@ impl Machine for Relay {
     }
 
     fn on_other_version(&mut self, now: Time, key: PublicKey) {
+        if let Some(Member::Office(from)) = self.roster().member(&key) {
+            let (via, body) = (None, Body::OTHER_VERSION);
+            for asker in self.links.other_versions.take_askers(key) {
+                if let Ok(link) = self.offices.route(now, from, via, asker, body) {
+                    self.forward(now, link, asker, Ok(link), &Frame::Deliver { from, via, body });
+                }
+            }
+        }
         self.links.on_other_version(now, key);
     }
 

@@ -1,4 +1,3 @@
-# Expected to fail: waits as `other_version`
 # Takes minutes.
 """The relays are upgraded, and then an office, which links to half of them and is later switched off. Mail for it must
 not wait as `other_version`, though its sender has restarted since they last spoke.

@@ -5,21 +5,20 @@ use splitmesh_flow::Slot;
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// For how long a word on an office's version counts. One that cannot link keeps trying, and so renews it. Once upgraded,
-/// it never comes back to most of those relays.
+/// For how long a word on an office's version counts. One that cannot link keeps trying, and so renews it.
 const LIFE: Time = Time::from_secs(900);
 
 #[derive(Default)]
 pub(crate) struct OtherVersions {
-    /// When each last proved its key under another version, unless it has linked since.
-    met: BTreeMap<PublicKey, Time>,
+    /// Each that has proved its key under another version and not linked since, with who has since asked for it.
+    met: BTreeMap<PublicKey, BTreeSet<OfficeId>>,
     /// When each relay last said so of an office, since its last frame.
     told: BTreeMap<OfficeId, BTreeMap<Slot, Time>>,
 }
 
 impl OtherVersions {
-    pub(super) fn meet(&mut self, now: Time, key: PublicKey, roster: &Roster) {
-        if self.met.insert(key, now).is_none() {
+    pub(super) fn meet(&mut self, key: PublicKey, roster: &Roster) {
+        if self.met.insert(key, BTreeSet::new()).is_none() {
             self.met.retain(|key, _| roster.member(key).is_some());
         }
     }
@@ -28,8 +27,15 @@ impl OtherVersions {
         self.met.remove(&key);
     }
 
-    pub fn has_met(&self, now: Time, office: OfficeId, roster: &Roster) -> bool {
-        roster.office(office).and_then(|entry| self.met.get(&entry.key)).is_some_and(|at| now < *at + LIFE)
+    /// It is answered only at the next meeting, since an upgraded office never comes back to most relays that it tried.
+    pub fn note_ask(&mut self, from: OfficeId, office: OfficeId, roster: &Roster) {
+        if let Some(askers) = roster.office(office).and_then(|entry| self.met.get_mut(&entry.key)) {
+            askers.insert(from);
+        }
+    }
+
+    pub fn take_askers(&mut self, key: PublicKey) -> BTreeSet<OfficeId> {
+        self.met.get_mut(&key).map(std::mem::take).unwrap_or_default()
     }
 
     pub fn count(&self) -> usize {

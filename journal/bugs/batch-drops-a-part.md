@@ -1,0 +1,12 @@
+# A flawed batch is accepted without one of its parts
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A batch of two parts got 202 and one id. After a byte order mark the first part was dropped, and after an early end mark the second.
+With a bare line feed before a boundary, the second part went to the recipient of the first, inside its message.
+
+**Cause.** `http/multipart.rs` skips any preamble and epilogue, and knows a boundary only after CR LF. RFC 2046 allows that.
+
+**Fix.** None yet. Refusing a body that has `--BOUNDARY` in those places would do.
+
+**Test.** `tests/bugs/sending/batch_drops_a_part.py`, expected to fail.

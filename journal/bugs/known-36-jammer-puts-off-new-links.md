@@ -25,3 +25,4 @@ mute it has forgotten from a full table, which a stolen office can bring about. 
 
 **Fix.** An office with a thin downlink shuts a relay out for a minute once that has delivered two seconds of junk, and at least 192 KiB, after a mute. An honest relay with so much junk queued is of no use either, and closing
 its link empties that queue. No more are shut out at once than there are jammers. **Cost.** A thief can thus silence six honest relays of a thin office. Packets that come by no link are still beyond it.
+`a_thiefs_flood_has_no_honest_relay_shut_out` shows that cost, and is expected to fail. No fix was attempted.

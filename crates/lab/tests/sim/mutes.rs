@@ -163,3 +163,21 @@ fn a_sender_with_a_new_key_is_not_accused_of_a_flood() {
         assert_eq!(count_of(&sim, "junk_flood"), 0, "at {down_mbit_s} Mbit/s");
     }
 }
+
+/// An open bug. Junk that an honest relay had passed on before a mute looks like a jammer's that ignores it.
+#[test]
+#[should_panic(expected = "honest relays were shut out")]
+fn a_thiefs_flood_has_no_honest_relay_shut_out() {
+    let mut workload = uniform_workload(12, 72, 3);
+    workload.offices[RECIPIENT].down_mbit_s = 0.4;
+    workload.offices[THIRD].up_mbit_s = 100.0;
+    let mut sim = up(&workload);
+    introduce(&mut sim);
+    let junk = Frame::Forward { to: OfficeId(RECIPIENT as u32), via: None, body: &[7; 60_000] }.encode();
+    for link in 0..6 {
+        (0..20).for_each(|_| sim.speak_as(THIRD, link, &junk));
+        sim.run_for(seconds(10));
+    }
+    sim.run_for(minutes(1));
+    assert_eq!(count_of(&sim, "relay_shunned"), 0, "honest relays were shut out");
+}

@@ -7,6 +7,7 @@ With a bare line feed before a boundary, the second part went to the recipient o
 
 **Cause.** `http/multipart.rs` skips any preamble and epilogue, and knows a boundary only after CR LF. RFC 2046 allows that.
 
-**Fix.** None yet. Refusing a body that has `--BOUNDARY` in those places would do.
+**Fix.** Every byte that the parser skips or gives out passes one check, which refuses the batch if a part seems to begin there. Refusing any `--BOUNDARY` would have been simpler,
+but a doubled end mark, or a line that only starts like a short boundary, loses nothing. It costs a second search of each batch, which was not timed.
 
-**Test.** `tests/bugs/sending/batch_drops_a_part.py`, expected to fail.
+**Test.** `tests/bugs/sending/batch_drops_a_part.py`, and `no_part_is_dropped_or_joined_to_another`.

@@ -1,4 +1,3 @@
-# Expected to fail: a batch of two parts was accepted as one
 """A batch is sent all or none (docs/api.md), also from a file as Windows or a script saves it.
 
 --control: the batch is well-formed.

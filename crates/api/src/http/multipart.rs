@@ -19,13 +19,14 @@ pub struct Multipart<S> {
     buffer: BytesMut,
     /// A line break, two hyphens and the boundary.
     delimiter: Finder<'static>,
+    is_in_part: bool,
 }
 
 impl<S: Stream<Item = Result<Bytes>> + Unpin> Multipart<S> {
     pub fn new(chunks: S, boundary: &str) -> Self {
         let delimiter = Finder::new(format!("\r\n--{boundary}").as_bytes()).into_owned();
         // The first delimiter may lack its line break.
-        Self { chunks, buffer: BytesMut::from("\r\n"), delimiter }
+        Self { chunks, buffer: BytesMut::from("\r\n"), delimiter, is_in_part: false }
     }
 
     /// The next part's headers. Its body comes from [`Self::body`].
@@ -34,9 +35,9 @@ impl<S: Stream<Item = Result<Bytes>> + Unpin> Multipart<S> {
         let delimiter_len = self.delimiter.needle().len();
         self.buffer.advance(delimiter_len);
         self.fill_to(2).await?;
-        if self.buffer.starts_with(b"--") {
-            while self.chunks.try_next().await?.is_some() {}
-            return Ok(None);
+        self.is_in_part = !self.buffer.starts_with(b"--");
+        if !self.is_in_part {
+            return self.skip_epilogue().await.map(|()| None);
         }
         let mut searched = 0;
         let blank_line = loop {
@@ -69,7 +70,25 @@ impl<S: Stream<Item = Result<Bytes>> + Unpin> Multipart<S> {
         self.fill_to(delimiter_len).await?;
         // The buffer's end may be the start of a delimiter.
         let len = self.delimiter.find(&self.buffer).unwrap_or(self.buffer.len() + 1 - delimiter_len);
-        Ok((len > 0).then(|| self.buffer.split_to(len).freeze()))
+        (len > 0).then(|| self.take(len)).transpose()
+    }
+
+    async fn skip_epilogue(&mut self) -> Result<()> {
+        loop {
+            self.take(self.buffer.len().saturating_sub(self.delimiter.needle().len()))?;
+            let Some(chunk) = self.chunks.try_next().await? else { return Ok(()) };
+            self.buffer.extend_from_slice(&chunk);
+        }
+    }
+
+    /// Refuses bytes in which a part seems to begin, since it would be dropped, or go to another part's recipient.
+    fn take(&mut self, len: usize) -> Result<Bytes> {
+        let boundary = &self.delimiter.needle()[if self.is_in_part { "\r".len() } else { "\r\n".len() }..];
+        let ends_its_line = |at| self.buffer.get(at + boundary.len()).is_some_and(u8::is_ascii_whitespace);
+        if memmem::find_iter(&self.buffer, boundary).take_while(|at| *at < len).any(ends_its_line) {
+            return Err(malformed("a part follows a byte order mark, a bare line feed, other text or the end mark"));
+        }
+        Ok(self.buffer.split_to(len).freeze())
     }
 
     async fn fill_to(&mut self, len: usize) -> Result<()> {
@@ -173,6 +192,20 @@ mod tests {
         }
         for broken in ["--cut\r\n\r\na\r\n--cutlery\r\n\r\n", "--cut\r\nTo: a\n\nb\r\n\r\n", "--cut\r\n--cut\r\n\r\n"] {
             assert!(split(&format!("{broken}\r\n--cut--"), 100).await.is_err(), "{broken:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn no_part_is_dropped_or_joined_to_another() {
+        let (part, end) = ("--cut\r\nTo: a\r\n\r\nx\r\n", "--cut--\r\n");
+        let after = |text: &str| format!("{text}{part}{end}");
+        let flawed = [after(&format!("\u{feff}{part}")), after("--cut\r\n\r\nx\n"), after(&after(""))];
+        for chunk in 1..64 {
+            for body in &flawed {
+                assert!(split(body, chunk).await.is_err(), "{body:?}");
+            }
+            let harmless = format!("--cut\r\n\r\n\n--cutlery --cut \r\n{end}{end}");
+            assert_eq!(split(&harmless, chunk).await.unwrap(), [(0, "\n--cutlery --cut ".into())]);
         }
     }
 

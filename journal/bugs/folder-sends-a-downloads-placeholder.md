@@ -6,6 +6,6 @@
 
 **Cause.** `is_finished` looks at each name alone.
 
-**Fix.** None yet. An empty file could wait while an unfinished one of its stem lies beside it.
+**Fix.** An empty file waits while an unfinished one beside it has the same name up to the first dot. So an abandoned download's placeholder stays in `out`. No real browser was tried.
 
-**Test.** `tests/bugs/folder/folder_sends_a_downloads_placeholder.py`, expected to fail.
+**Test.** `tests/bugs/folder/folder_sends_a_downloads_placeholder.py`.

@@ -101,8 +101,14 @@ impl<'a> Outgoing<'a> {
             }
             let files = visible_entries(&office.path()).map_err(|error| troubles.push(error)).unwrap_or_default();
             let mut queue = Vec::new();
-            for file in files.into_iter().filter(is_finished) {
+            let (finished, unfinished): (Vec<_>, Vec<_>) = files.into_iter().partition(is_finished);
+            let being_written: BTreeSet<_> = unfinished.iter().map(stem).collect();
+            for file in finished {
                 let (path, Ok(metadata)) = (file.path(), file.metadata()) else { continue };
+                // A browser holds a download's place with an empty file.
+                if metadata.len() == 0 && being_written.contains(&stem(&file)) {
+                    continue;
+                }
                 let version = Version::of(&metadata);
                 let since = earlier.remove(&path).filter(|it| it.0 == version).map_or(now, |it| it.1);
                 if metadata.is_dir() {
@@ -199,6 +205,10 @@ fn move_if_unchanged(path: &Path, file: Option<&File>, version: &Version, to: &P
 fn visible_entries(folder: &Path) -> Result<Vec<DirEntry>> {
     let entries = fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))?;
     Ok(entries.flatten().filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b".")).collect())
+}
+
+fn stem(file: &DirEntry) -> Option<PathBuf> {
+    file.path().file_prefix().map(PathBuf::from)
 }
 
 fn is_finished(file: &DirEntry) -> bool {

@@ -1,4 +1,3 @@
-# Expected to fail: the recipient's report.pdf is empty
 """A slow download goes to NAME.part, while an empty NAME holds its place. Each file appears whole and once
 (docs/applications.md).
 

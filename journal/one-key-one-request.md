@@ -12,10 +12,10 @@ Single sends, batches and bulletins each filed a client's key under names of the
 
 - A record for each keyed batch, as bulletins have, would add a commit to the busiest path.
 - Filing every part under the key itself would keep it in force to the last part for any kind of request. But the store takes equal keys in one command for repeats, so that needs a new command that carries content.
-- Reading each key once, before anything else, was tried and taken back. With `Recipient-Id` the commit is the first to read the key's row, and the tests of damaged rows rely on that to reach the commit. A single send therefore does not look for the key of a batch from 0.6, and goes on if the look for a bulletin meets damage.
+- Reading each key once, before anything else, was tried and taken back. With `Recipient-Id` the commit is the first to read the key's row, and the tests of damaged rows rely on that to reach the commit. A single send therefore reads its own key early only if another request may have it, and goes on if the look for those meets damage.
 
 ## Cost, and what is left
 
-Each new key takes one more read, and a batch's two. A program that gave one key to a batch and to other mail now gets 409.
+Each new key takes two more reads. A program that gave one key to a batch and to other mail now gets 409.
 
-A bulletin and another send that come at the same moment under one key can both be accepted. And a day after a batch's *first* message has settled, only a repeat of the batch finds its key: `?key=` and a single send do not: [that bug is open](bugs/key-lapses-with-a-batchs-first-part.md).
+A bulletin and another send that come at the same moment under one key can both be accepted. No fix was attempted. A lock would not hold among members, so the commit must judge both: a send's that no bulletin has claimed the key, and a bulletin's that no message has it. And a day after a batch's *first* message has settled, only a repeat of the batch finds its key: `?key=` and a single send do not: [that bug is open](bugs/key-lapses-with-a-batchs-first-part.md).

@@ -1,4 +1,3 @@
-# Expected to fail: under the key of a batch get 202
 """Version 0.6 accepts a batch. After the upgrade, other bytes under its key must get 409 (docs/api.md).
 
 --control: this version accepts the batch.

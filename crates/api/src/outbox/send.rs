@@ -543,7 +543,7 @@ fn key_of_single(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
     match check_no_bulletin_has(api, access, key) {
         Err(error) if error.error == Code::IdempotencyConflict => Err(error),
         // Damage to other requests' records must not refuse this one. The commit judges its own key.
-        _ => message_key(api, access, key),
+        _ => request_key(api, access, key).or_else(|_| message_key(api, access, key)),
     }
 }
 

@@ -7,7 +7,7 @@ import { randomBytes } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { call, deliver, list, Network, splitmesh, until } from "./network.js";
+import { call, deliver, emptyInbox, list, Network, splitmesh, until } from "./network.js";
 
 const MIB = 2 ** 20;
 const network = new Network();
@@ -168,4 +168,18 @@ test("a program's message leaves no word to find once it is collected, and a let
   await draft(office, { subject: "Informants" }, Buffer.from("Informants"));
   const data = join(office.dir, "data");
   for (const name of readdirSync(data)) assert.ok(!readFileSync(join(data, name)).includes("Informants"), name);
+});
+
+test("collected mail is not counted as unread, though hundreds of messages have come since", async () => {
+  const [office, recipient] = [network.office(1), network.office(3)];
+  await deliver(office, recipient, { subject: "Collected" });
+  assert.ok((await subjects(recipient, "inbox")).includes("Collected"));
+  await emptyInbox(recipient);
+
+  const body = new FormData();
+  for (let n = 0; n < 300; n++) body.append(recipient.name, "words");
+  await call(office, "batch", { method: "POST", body });
+  await until(async () => (await list(recipient, "inbox")).length === 300);
+  const { unread } = await until(() => folder(recipient).then((listing) => (listing.indexing ? null : listing)));
+  assert.equal(unread, 300);
 });

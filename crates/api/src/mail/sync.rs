@@ -69,6 +69,8 @@ pub struct Catalog {
     pub index: Index,
     inbox: Walk,
     has_read_inbox: bool,
+    /// The newest inbox order of the last complete answer. Collected mail is looked for from there down.
+    listed_up_to: u64,
     sent: Walk,
     /// It leaves out the sent mail that this member has yet to fetch, and is built anew once that has come.
     lacks_history: bool,
@@ -105,6 +107,7 @@ impl Catalog {
         Ok(Self {
             index: Index::new()?,
             has_read_inbox: inbox.is_empty(),
+            listed_up_to: 0,
             inbox: Walk::down_from(inbox.first().map(|row| row.message.order)),
             sent,
             lacks_history: lacking.is_some(),
@@ -151,24 +154,26 @@ impl Catalog {
     /// Returns whether all mail is now in the index.
     pub fn catch_up(&mut self, office: &Handle, accepting: &BTreeSet<String>) -> Result<bool> {
         let start = Instant::now();
-        // Arrivals first, or they would hide as many that have been collected.
-        self.file_new_arrivals(office)?;
-        let totals = office.reader().totals()?;
-        if std::mem::replace(&mut self.round, totals.commits + 1) != self.round {
+        if std::mem::replace(&mut self.round, office.reader().totals()?.commits + 1) != self.round {
             self.file_healed(office)?;
         }
         self.reread_damaged_letters(office);
-        if self.inbox.below.is_none() && self.index.count_received()? > totals.header.inbox_entries() {
-            self.inbox.below = Some(self.inbox.newest + 1);
-        }
         loop {
             let has_new = self.file_new_arrivals(office)? | self.file_letters(office, accepting)?;
+            // After each batch of arrivals, since those not yet filed hide as many that have been collected.
+            let in_inbox = office.reader().totals()?.header.inbox_entries();
+            if self.inbox.below.is_none() && self.index.count_received()? > in_inbox {
+                self.inbox.below = Some(self.listed_up_to + 1);
+            }
             // A letter's messages must be known before any is taken for a program's.
             let may_read_sent = self.unread_letters.is_empty() && accepting.is_empty();
             let has_new = has_new | (may_read_sent && self.file_sent(office)?);
             let has_old = self.compare_inbox(office)? | self.check_unsettled(office)?;
             let is_complete = self.has_read_inbox && !has_new;
             if !(has_new || has_old) || start.elapsed() > if is_complete { CHECKING_TURN } else { TURN } {
+                if is_complete {
+                    self.listed_up_to = self.inbox.newest;
+                }
                 return Ok(is_complete);
             }
         }

@@ -116,3 +116,24 @@ test("an open reply shows its office's new name", async () => {
   await refreshed(tab);
   assert.ok((await tab.page.locator("#chosen").innerText()).includes("Goma"), "it shows the old one");
 });
+
+test("a search's results are not shown while it is typed, only to vanish when it begins", async () => {
+  await deliver(sender(), recipient(), { subject: "Cholera" });
+  await deliver(sender(), recipient(), { subject: "Fuel" });
+  const tab = await open(recipient());
+  await tab.lists(["Fuel", "Cholera"]);
+  // The pause after a key lasts until the test ends it.
+  const endPause = await tab.search.evaluateHandle((/** @type {HTMLInputElement} */ field) => {
+    const real = setTimeout;
+    let held = () => {};
+    Object.assign(window, { setTimeout: (/** @type {() => void} */ then) => ((held = then), real(() => {})) });
+    field.value = "cholera";
+    field.dispatchEvent(new Event("input"));
+    Object.assign(window, { setTimeout: real });
+    return held;
+  });
+  await refreshed(tab);
+  assert.equal(await tab.rows.count(), 2);
+  await endPause.evaluate((end) => end());
+  await tab.lists(["Cholera"]);
+});

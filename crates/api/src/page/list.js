@@ -28,6 +28,8 @@ let listing = null;
 const selected = new Set();
 /** The one row that Tab stops at. */
 let cursor = "";
+/** Set until the pause after a key, which starts the list anew. @type {ReturnType<typeof setTimeout> | undefined} */
+let typing;
 
 export function query() {
   return { folder, search: search.value.trim(), from: sender.value.trim(), only, before: trail.at(-1) ?? "" };
@@ -54,6 +56,7 @@ function turnTo(pages) {
 
 /** @param {Listing} latest */
 export function showListing(latest) {
+  if (typing) return;
   listing = latest;
   for (const id of selected) if (!latest.items.some((item) => item.id === id)) selected.delete(id);
   if (latest.items.length === 0 && trail.length > 0) turnTo(trail.slice(0, -1));
@@ -235,11 +238,9 @@ selectAll.addEventListener("change", () => {
   draw();
 });
 
-/** @type {ReturnType<typeof setTimeout> | undefined} */
-let typing;
 for (const field of [search, sender]) {
   field.addEventListener("input", () => {
     clearTimeout(typing);
-    typing = setTimeout(() => ((listing = null), turnTo([])), TYPING_PAUSE_MS);
+    typing = setTimeout(() => ((typing = undefined), (listing = null), turnTo([])), TYPING_PAUSE_MS);
   });
 }

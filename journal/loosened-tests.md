@@ -78,3 +78,5 @@ An independent tester (a model), who wrote none of these changes, read them agai
 
 The testers' edits of their own scripts were not read. `mailbox_replays_after_live_snapshot` also passes if the mail never comes again, and in a like set-up it did not within 70 s.
 Made to demand that the mail comes again within its 60 s, it failed 10 runs of 10. So it checks no mark today. The cause was not looked for, and the script is unchanged.
+
+`an_offices_own_key_signs_no_parcel_to_it` had lost its case of a third office. That is back as `…signs_no_parcel_that_its_mailbox_brings_from_a_third`, which fails if a parcel's signature goes unchecked.

@@ -171,6 +171,27 @@ fn an_offices_own_key_signs_no_parcel_to_it() {
 }
 
 #[test]
+fn an_offices_own_key_signs_no_parcel_that_its_mailbox_brings_from_a_third() {
+    let mut network = NETWORK.clone();
+    network.allow_all_mailboxes().unwrap();
+    let [victim, friend] = [VICTIM, FRIEND].map(|id| &network.offices[id.0 as usize]);
+    for (signer, delivered) in [(victim, 0), (friend, 1)] {
+        let mailbox = Some(network.roster.office(STOLEN).unwrap().name.clone());
+        let config = OfficeConfig { mailbox, ..OfficeConfig::default() };
+        let mut world = World::with_store(&network, config, MemoryTables::default(), Some(TODAY));
+        world.introduce_thief();
+        let mut carrier = Carrier::new(&mut world, &network);
+        (carrier.secret.secret, carrier.author.identity) = (victim.agree(friend.public()).unwrap(), signer.clone());
+        let header = carrier.header(Item::Message { seq: 0, in_doubt: false });
+        let parcel = carrier.seal(Address { from: FRIEND, to: VICTIM }, &header, &content(1, 100));
+        carrier.carry(&mut world, parcel);
+        // Held mail waits until the relays have confirmed the rules.
+        world.run_for(Time::from_secs(2));
+        assert_eq!(world.victim.inbox.len(), delivered);
+    }
+}
+
+#[test]
 fn an_offices_own_key_signs_no_sealed_receipt_to_it() {
     let [victim, stolen] = [VICTIM, STOLEN].map(|id| &NETWORK.offices[id.0 as usize]);
     for (signer, progress) in [(victim, Progress::Pending), (stolen, Progress::Delivered)] {

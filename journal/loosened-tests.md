@@ -80,3 +80,4 @@ The testers' edits of their own scripts were not read. `mailbox_replays_after_li
 Made to demand that the mail comes again within its 60 s, it failed 10 runs of 10. So it checks no mark today. The cause was not looked for, and the script is unchanged.
 
 `an_offices_own_key_signs_no_parcel_to_it` had lost its case of a third office. That is back as `…signs_no_parcel_that_its_mailbox_brings_from_a_third`, which fails if a parcel's signature goes unchecked.
+`an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` now waits 2 s before it looks. It fails if 0.4's unsigned parcels are opened again, and did so without the wait too.

@@ -185,7 +185,6 @@ fn an_offices_own_key_signs_no_parcel_that_its_mailbox_brings_from_a_third() {
         let header = carrier.header(Item::Message { seq: 0, in_doubt: false });
         let parcel = carrier.seal(Address { from: FRIEND, to: VICTIM }, &header, &content(1, 100));
         carrier.carry(&mut world, parcel);
-        // Held mail waits until the relays have confirmed the rules.
         world.run_for(Time::from_secs(2));
         assert_eq!(world.victim.inbox.len(), delivered);
     }
@@ -239,6 +238,7 @@ fn takes_unsigned_parcel(carrier_is_its_mailbox: bool) -> bool {
     parcel.extend(minicbor::to_vec((header, <&minicbor::bytes::ByteSlice>::from(&[][..]))).unwrap());
     key.seal(&[], &mut parcel, start);
     carrier.carry(&mut world, parcel.into());
+    world.run_for(Time::from_secs(2));
     !world.victim.inbox.is_empty()
 }
 

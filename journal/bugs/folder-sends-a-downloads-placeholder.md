@@ -6,6 +6,18 @@
 
 **Cause.** `is_finished` looks at each name alone.
 
-**Fix.** An empty file waits while an unfinished one beside it has the same name up to the first dot. So an abandoned download's placeholder stays in `out`. No real browser was tried.
+**Fix.** An empty file waits while an unfinished one beside it has the same name up to the first dot. So an abandoned download's placeholder stays in `out`.
 
 **Test.** `tests/bugs/folder/folder_sends_a_downloads_placeholder.py`.
+
+## A download that stalls at its start
+
+**Found by.** An independent tester (a model), with Firefox 153 ESR.
+
+**How it showed.** A server sent 100 KB and paused for 16 s. The recipient got an empty `stall.zip`, and then the true one under another name. Downloads that kept flowing arrived once.
+
+**Cause.** Firefox begins under a random name, such as `urBbVCh-.zip.part`, and takes the file's stem only when more bytes come.
+
+**Fix.** None yet. An empty file could wait while any `.part` lies beside it.
+
+**Test.** `tests/bugs/folder/folder_sends_a_stalled_downloads_placeholder.py`, expected to fail.

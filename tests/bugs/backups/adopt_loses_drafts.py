@@ -1,6 +1,6 @@
 # Expected to fail: no token opens the draft
-"""docs/encryption.md gives a successor `restore` or `key adopt`. After the first, a scoped token that is made again under
-its name keeps its drafts (docs/operations.md).
+"""docs/encryption.md gives a successor `restore` or `key adopt`. After the first, a scoped token that is made again
+under its name keeps its drafts (docs/operations.md).
 
 The successor adopts the former office's `data`. --control: it restores a backup.
 """

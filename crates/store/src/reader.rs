@@ -238,6 +238,8 @@ impl Reader {
         }
         let mut unpacked = self.last_unpacked.borrow_mut();
         if unpacked.iter().all(|message| message.row.id != of.id) {
+            // A snapshot may have replaced the database since the row was read.
+            self.db.fail_if_lacking(of.order..=of.order)?;
             *unpacked = history::messages(&self.db, of.order / SPAN)?;
         }
         Ok(unpacked

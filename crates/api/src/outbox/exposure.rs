@@ -5,20 +5,23 @@ use crate::admin::roster::operator_name;
 use crate::types::{ExposureView, OperatorShares, SharingView};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::Roster;
-use splitmesh_store::SentRow;
+use splitmesh_store::{Error, Result, SentRow};
 use std::collections::BTreeMap;
 
-/// If a ledger cannot be read, it has only the figures that were stored with the first key.
-pub fn of_message(api: &Api, row: &SentRow) -> Option<ExposureView> {
+/// If a ledger cannot be read, and no other member may have it, it has only the figures stored with the first key.
+pub fn of_message(api: &Api, row: &SentRow) -> Result<Option<ExposureView>> {
     if row.exposure.is_none() && !row.is_file() {
-        return None;
+        return Ok(None);
     }
-    let ledgers = api.office.reader().ledgers_of_all_pieces(row).unwrap_or_default();
+    let ledgers = match api.office.reader().ledgers_of_all_pieces(row) {
+        Err(error @ Error::Unavailable(_)) => return Err(error),
+        ledgers => ledgers.unwrap_or_default(),
+    };
     if ledgers.is_empty() {
-        return as_keyed(api, row);
+        return Ok(as_keyed(api, row));
     }
     let roster = api.office.roster();
-    view(&Vec::from_iter(ledgers.iter().map(|it| it.ledger.exposure(roster.rules()))), &roster)
+    Ok(view(&Vec::from_iter(ledgers.iter().map(|it| it.ledger.exposure(roster.rules()))), &roster))
 }
 
 /// For the row's first sharing alone, by the rules of that time.

@@ -91,7 +91,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: 
 pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
     let mut views = views_of_rows_alone(api, rows).await?;
     for (view, row) in views.iter_mut().zip(rows) {
-        view.exposure = exposure::of_message(api, row);
+        view.exposure = exposure::of_message(api, row)?;
         // It may have had hundreds of ledgers to read.
         if row.is_file() {
             tokio::task::yield_now().await;

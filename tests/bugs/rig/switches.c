@@ -25,6 +25,7 @@ int fsync(int fd) { return before_sync(), REAL(fsync)(fd); }
 int fdatasync(int fd) { return before_sync(), REAL(fdatasync)(fd); }
 
 ssize_t pread64(int fd, void *into, size_t count, off64_t at) {
+    while (is_on("stall_read")) usleep(20000);
     if (is_on("fail_read")) return errno = EIO, -1;
     return REAL(pread64)(fd, into, count, at);
 }

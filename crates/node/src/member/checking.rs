@@ -17,6 +17,8 @@ const REST_BETWEEN_PASSES: Duration = Duration::from_secs(60);
 /// The rest after a copy that fails doubles, up to this.
 const LONGEST_REST: Duration = Duration::from_secs(60);
 const REST_FACTOR: u32 = 50;
+/// A step also takes long if the machine stalls or is paused, which must not put off the checks for hours.
+const LONGEST_REST_AFTER_STEP: Duration = Duration::from_secs(10);
 
 pub type SharedReader = Arc<Mutex<Reader>>;
 
@@ -137,6 +139,6 @@ async fn take_step<T: Send + 'static>(
 ) -> store::Result<T> {
     let (reader, began) = (reader.clone(), Instant::now());
     let next = tokio::task::spawn_blocking(move || step(&reader.lock())).await.map_err(std::io::Error::other)??;
-    sleep(began.elapsed() * rest_factor).await;
+    sleep(LONGEST_REST_AFTER_STEP.min(began.elapsed() * rest_factor)).await;
     Ok(next)
 }

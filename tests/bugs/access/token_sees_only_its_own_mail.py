@@ -47,7 +47,7 @@ def test():
 
     settled = payroll.batch(c, [({}, b"")] * 300)
     need(len(c.take(300, 120)) == 300, "the mail that is to settle did not arrive")
-    a.await_state(settled[-1], "collected")
+    a.await_collected(settled)
     c.stop()
     waiting, offices, own = payroll.send(b, b"", "&subject=salaries"), a.send(b, b""), nosy.send(b, b"")
     bulletins = [payroll.json("POST", "/v1/bulletins", b"", **key)["id"] for key in ({}, {"Idempotency_Key": "k"})]

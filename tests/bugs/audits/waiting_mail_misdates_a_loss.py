@@ -18,7 +18,7 @@ def test():
     day = time.strftime("%F", time.gmtime(net.now()))
     ids = a.batch(b, [({}, b"x")] * 100)
     need(len(b.take(100, 60)) == 100, "not delivered")
-    a.await_state(ids[-1], "collected")
+    a.await_collected(ids)
     net.down()
     net.go_on(DAY)
     net.start()

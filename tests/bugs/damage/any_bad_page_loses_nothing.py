@@ -14,7 +14,7 @@ def test():
     b.greet(a)
     settled = a.batch(b, [({}, b"x")] * 300)
     need(len(b.take(300, 120)) == 300, "the mail did not arrive")
-    a.await_state(settled[-1], "collected")
+    a.await_collected(settled)
     received = b.batch(a, [({}, b"in %d" % n) for n in range(60)])
     b.await_state(received[-1], "delivered")
     b.stop()

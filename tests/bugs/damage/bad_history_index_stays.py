@@ -17,7 +17,7 @@ def test():
     net.healthy()
     ids = [first.insist(other, os.urandom(100)) for _ in range(300)]
     need(len(other.take(300, 60)) == 300, "the mail did not arrive")
-    bad.await_state(ids[-1], "collected")
+    bad.await_collected(ids)
     time.sleep(3)
     bad.stop()
     zero_database(bad, root_page(bad, "history" if CONTROL else "history_index"), 1024)

@@ -18,7 +18,7 @@ def test():
     net.healthy()
     ids = [members[0].insist(other, os.urandom(100)) for _ in range(300)]
     need(len(other.take(300, 60)) == 300, "the mail did not arrive")
-    members[0].await_state(ids[-1], "collected")
+    members[0].await_collected(ids)
     time.sleep(3)
     for member in members:
         member.stop()

@@ -14,7 +14,7 @@ def test():
     first, field = net.offices
     ids = first.batch(field, [({}, b"x")] * 300)
     need(len(field.take(300, 120)) == 300, "not delivered")
-    first.await_state(ids[-1], "collected")
+    first.await_collected(ids)
     time.sleep(1)
     first.stop()
     at = root_page(first, "history")

@@ -17,7 +17,7 @@ def test():
     bodies = [os.urandom(100) for _ in range(300)]
     ids = [first.insist(other, body) for body in bodies]
     need(len(other.take(300, 120)) == 300, "the mail did not arrive")
-    first.await_state(ids[-1], "collected")
+    first.await_collected(ids)
     for member in net.members:
         member.stop()
     for member in net.members:

@@ -13,7 +13,7 @@ def test():
     a, b = Network(2, 48).offices
     ids = a.batch(b, [({}, b"x")] * 300)
     need(len(b.take(300, 60)) == 300, "not delivered")
-    a.await_state(ids[-1], "collected")
+    a.await_collected(ids)
     time.sleep(1)
     a.stop()
     lose_parity(a)

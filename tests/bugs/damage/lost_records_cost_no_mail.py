@@ -22,7 +22,7 @@ def test():
 
     send(b, a, "delivered")
     need(len(a.drain()) == 3, "nothing to collect")
-    b.await_state(sent[b][-1], "collected")
+    b.await_collected(sent[b])
     for _ in range(2):
         send(b, a, "delivered")
         b.restart()

@@ -17,7 +17,7 @@ def test():
     b.greet(a)
     ids = a.batch(b, [({"Idempotency-Key": f"k{n}"}, b"pay %d" % n) for n in range(300)])
     need(len(b.take(300, 60)) == 300, "not delivered")
-    a.await_state(ids[-1], "collected")
+    a.await_collected(ids)
     time.sleep(3)
     a.stop()
     lose_parity(a)

@@ -23,7 +23,7 @@ def test():
     ids = a.batch(b, [({"Idempotency-Key": f"k{n}"}, b"yes" if n % 2 else b"no") for n in range(COUNT)])
     a.await_state(ids[-1], "delivered")
     b.drain()
-    a.await_state(ids[-1], "collected")
+    a.await_collected(ids)
     time.sleep(2)
     a.stop()
     keys = [row for (row,) in query(a, "SELECT row FROM keys")]

@@ -28,7 +28,7 @@ def test():
     net.ready()
     old = hub.batch(field, [({"Idempotency-Key": f"old{n}"}, b"x") for n in range(300)])
     need(len(field.take(300, 120)) == 300, "not delivered")
-    hub.await_state(old[-1], "collected")
+    hub.await_collected(old)
     with slept.open("r+b") as file:
         file.write(struct.pack("q", 2 * 86400))
     hub.insist(field, b"recent")

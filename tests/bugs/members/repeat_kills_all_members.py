@@ -39,7 +39,7 @@ def test():
     bodies = [os.urandom(100) for _ in range(300)]
     ids = [first.insist(other, body) for body in bodies]
     need(len(other.take(300, 60)) == 300, "the mail did not arrive")
-    first.await_state(ids[-1], "collected")
+    first.await_collected(ids)
     time.sleep(3)
     first.stop()
     other.stop()

@@ -4,6 +4,7 @@ history. Each must serve before it has that mail, answer nothing wrongly meanwhi
 --control: no disk is lost or damaged.
 """
 
+import os
 import struct
 from pathlib import Path
 
@@ -24,7 +25,7 @@ def test():
     net.ready()
     old = first.batch(field, [({"Idempotency-Key": f"old{n}"}, b"x") for n in range(700)])
     need(len(field.take(700, 120)) == 700, "not delivered")
-    first.await_state(old[-1], "collected")
+    first.await_collected(old)
     with slept.open("r+b") as file:
         file.write(struct.pack("q", 2 * 86400))
     recent = first.insist(field, b"recent")
@@ -37,7 +38,11 @@ def test():
 
     def answers_all(member):
         answers = [member.call("GET", path)[:2] for path in paths]
-        wrong.extend(it for it, due in zip(answers, right, strict=True) if it != due and it[0] in (200, 404, 500))
+        for it, due in zip(answers, right, strict=True):
+            if it != due and it[0] in (200, 404, 500):
+                at = len(os.path.commonprefix([it[1], due[1]]))
+                near = slice(max(at - 100, 0), at + 100)
+                wrong.append(f"{member.dir.name} answers {it[0]}, from byte {at}: {it[1][near]}, not {due[1][near]}")
         return wrong or answers == right
 
     def settle(member):
@@ -58,7 +63,7 @@ def test():
         settle(first)
         until(lambda: not (first.data / "former").exists(), 30, "its former database stays")
     if wrong:
-        return f"a member answers {wrong[0][0]}: {wrong[0][1][:200]}"
+        return wrong[0]
     if not all(member.said(FETCHES) for member in net.members[1:]):
         return "a member served only once it had all of the history"
     until(lambda: all(member.said(HAS_ALL) for member in net.members[1:]), 30, "none says that it has ended")

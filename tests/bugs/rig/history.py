@@ -23,7 +23,7 @@ def office_with_history(is_damaged, is_running=False, has_letter=False, is_beyon
         need(b.take(1, 60), "the letter was not delivered")
     ids = a.batch(b, [({}, b"x")] * 300)
     need(len(b.take(300, 60)) == 300, "not delivered")
-    a.await_state(ids[-1], "collected")
+    a.await_collected(ids)
     time.sleep(1)
     a.stop()
     lose_parity(a)

@@ -21,7 +21,7 @@ def wrong_verdict(damage):
     net.start()
     ids = a.batch(b, [({}, b"x")] * 300)
     need(len(b.take(300, 60)) == 300, "not delivered")
-    a.await_state(ids[-1], "collected")
+    a.await_collected(ids)
     time.sleep(1)
     a.stop()
     if not CONTROL:

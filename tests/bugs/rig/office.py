@@ -152,6 +152,16 @@ class Office(Node):
     def await_state(self, id, state):
         until(lambda: self.state(id) == state, 60, f"a message never read `{state}`", 0.02)
 
+    def await_collected(self, ids):
+        """Each receipt is sent once, by any relay, so word of the last can come seconds before that of the others."""
+
+        def have_all():
+            uncollected = self.get("/v1/messages?state=delivered&limit=10000").get("messages")
+            return uncollected is not None and {it["id"] for it in uncollected}.isdisjoint(ids)
+
+        self.await_state(ids[-1], "collected")
+        until(have_all, 60, "some messages never read `collected`")
+
     def fate(self, id):
         message = self.message(id)
         return message.get("state"), message.get("reason")

@@ -24,7 +24,7 @@ def two_lack_history(send_oldest=lambda *_: None):
     send_oldest(first, field)
     old = first.batch(field, [({"Idempotency-Key": f"old{n}"}, b"x") for n in range(300)])
     need(len(field.take(300, 120)) == 300, "not delivered")
-    first.await_state(old[-1], "collected")
+    first.await_collected(old)
     with slept.open("r+b") as file:
         file.write(struct.pack("q", 2 * 86400))
     first.insist(field, b"recent")

@@ -36,7 +36,7 @@ def what_is_wrong(old):
 
     taken = [hub.insist(field, b"taken %d" % n) for n in range(20)]
     field.take(20, 60)
-    hub.await_state(taken[-1], "collected")
+    hub.await_collected(taken)
     received = [field.send(hub, b"received %d" % n) for n in range(20)]
     field.await_state(received[-1], "delivered")
     hub.json("POST", "/v1/inbox/claim?limit=5&lease_s=3600")

@@ -183,6 +183,10 @@ impl Reader {
             _ => Mode::List,
         };
         ensure!(!(args.json && matches!(mode, Mode::Pipe)), "--json needs --peek or --out: a pipe gets the raw bytes");
+        ensure!(
+            !(output::is_closed(std::io::stdout()) && matches!(mode, Mode::Pipe)),
+            "standard output is closed, so no message is taken: redirect it, or give --out"
+        );
         // A spinner would garble what the other end of a pipe, or a command, prints.
         let progress =
             if matches!(mode, Mode::Pipe | Mode::Exec(_)) { ProgressBar::hidden() } else { output::spinner("") };

@@ -12,12 +12,6 @@ impl Version {
     pub fn of(metadata: &Metadata) -> Self {
         Self([metadata.dev(), metadata.ino(), metadata.len(), metadata.mtime() as u64, metadata.mtime_nsec() as u64])
     }
-
-    /// Without what a new mount or a move to another disk would change.
-    pub fn of_content(&self) -> String {
-        let [_, _, len, seconds, _] = self.0;
-        format!("{len} {seconds}")
-    }
 }
 
 /// A write through a memory map may leave a file's time as it was, so two readings must agree as well.

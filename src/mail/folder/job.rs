@@ -23,8 +23,8 @@ pub const SENDING: &str = "sending";
 const ID: &str = ".id";
 /// In a job's folder while no try can have been accepted, so that it may wait for any time.
 const UNSENT: &str = ".unsent";
-/// In a job's folder from its first try: the file's size and time then.
-const VERSION: &str = ".version";
+/// In a job's folder from its first try: the digest of the file's bytes then.
+const DIGEST: &str = ".digest";
 /// The office knows a key for a day at least.
 const KEY_LIFE: Duration = Duration::from_hours(23);
 const ASK: &str = "Ask its recipient before you send it again";
@@ -34,7 +34,7 @@ pub struct Job {
     dir: PathBuf,
     pub file: PathBuf,
     id: Option<String>,
-    /// As it was while it lay quiet, if this process took it.
+    /// As it was while it lay quiet, or when this process last found its bytes unchanged.
     version: Option<Version>,
     /// From a try that the office refused, since a large file may wait for long.
     refused: Option<SteadyFile>,
@@ -98,8 +98,8 @@ impl Job {
             self.remove();
             return Ok(true);
         }
-        let fate = match &self.id {
-            Some(id) => match fate_of(client, id)? {
+        let fate = match self.id.clone() {
+            Some(id) => match fate_of(client, &id)? {
                 Fate::Sent(_) if self.has_changed()? => {
                     Fate::Failed(format!("it was written to after it had been sent as {id}, which so may not be whole"))
                 }
@@ -121,14 +121,26 @@ impl Job {
     }
 
     /// Since its acceptance. A writer can reach it by a hard link.
-    fn has_changed(&self) -> Result<bool> {
+    fn has_changed(&mut self) -> Result<bool> {
         let present = self.file.symlink_metadata()?;
-        Ok(match &self.version {
-            Some(sent) => *sent != Version::of(&present),
-            None => {
-                fs::read_to_string(self.dir.join(VERSION)).is_ok_and(|sent| sent != Version::of(&present).of_content())
-            }
-        })
+        if self.version == Some(Version::of(&present)) {
+            return Ok(false);
+        }
+        if !present.is_file() {
+            return Ok(true);
+        }
+        let file = SteadyFile::new(open_regular(&self.file)?)?;
+        if !self.is_as_first_tried(&file).unwrap_or(self.version.is_none()) {
+            return Ok(true);
+        }
+        ensure!(file.version == Version::of(&self.file.symlink_metadata()?), "it changed while it was being read");
+        self.version = Some(file.version);
+        Ok(false)
+    }
+
+    /// A new time alone shows no new bytes. `None` if no try has been noted.
+    fn is_as_first_tried(&self, file: &SteadyFile) -> Option<bool> {
+        fs::read(self.dir.join(DIGEST)).ok().map(|digest| file.digest == *digest)
     }
 
     fn send(&mut self, client: &Client, channel: &str, root: &Path) -> Result<Fate> {
@@ -154,14 +166,16 @@ impl Job {
         }
         let present = Version::of(&file.metadata()?);
         let file = self.refused.take().filter(|it| it.version == present).map_or_else(|| SteadyFile::new(file), Ok)?;
-        if self.version.as_ref().is_some_and(|quiet| *quiet != file.version) {
+        if self.version.as_ref().is_some_and(|quiet| *quiet != file.version)
+            && self.is_as_first_tried(&file) != Some(true)
+        {
             return Ok(Fate::Failed("it was written to after it had been taken, so it may not be whole".into()));
         }
         // A power cut must not put a file that has been sent back in `out`.
         let (to, name) = (self.recipient(), name_of(&self.file));
         sync_move(&root.join("out").join(folder_of(&to)).join(&name), &self.file)?;
         if is_unsent {
-            splitmesh_durable::replace(&self.dir.join(VERSION), Access::Public, file.version.of_content().as_bytes())?;
+            splitmesh_durable::replace(&self.dir.join(DIGEST), Access::Private, file.digest.as_bytes())?;
             fs::remove_file(&unsent)?;
         }
         sync_name(&unsent)?;

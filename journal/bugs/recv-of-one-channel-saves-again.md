@@ -6,6 +6,6 @@
 
 **Cause.** The hidden folder that lists saved files is named after the option `--channel`.
 
-**Fix.** None yet. A reader could also look at the lists of readers whose channels overlap its own.
+**Fix.** A reader also looks in the hidden folders of the other readers that could have saved its messages: that of all channels, and that of each message's own. If one names such a message, it takes over that folder's lists. The folders' names are as before.
 
-**Test.** `tests/bugs/receiving/recv_of_one_channel_saves_again.py`, expected to fail.
+**Test.** `tests/bugs/receiving/recv_of_one_channel_saves_again.py`, both ways round, and with the saved file moved away.

@@ -389,7 +389,7 @@ impl Reader {
     fn clear_drafts(&self, turn: &Turn) -> Result<()> {
         match (&self.mode, self.source(turn)) {
             (Mode::Files(folder), source) if folder.has_drafts(&source) && self.scan.damaged().count() == 0 => {
-                folder.take_drafts(&source).map(Drafts::forget)
+                folder.take_drafts(&source, &[]).map(Drafts::forget)
             }
             _ => Ok(()),
         }
@@ -411,7 +411,7 @@ impl Reader {
         own: &SaverNote,
     ) -> Result<Vec<Item>> {
         let source = self.source(turn);
-        let mut drafts = folder.take_drafts(&source)?;
+        let mut drafts = folder.take_drafts(&source, &items)?;
         let is_in_doubt = |item: &&Item| notes.has(item) || folder.has_lost_track_of(&item.entry, &drafts);
         let in_doubt: Vec<_> = items.iter().filter(|_| !self.again).filter(is_in_doubt).collect();
         // `--discard` knows no folder, and must not call these unread.

@@ -25,6 +25,8 @@ pub struct Drafts {
     earlier_lists: usize,
     /// What readers that were cut off have left.
     earlier: Saving,
+    /// Other folders whose lists are among these. Each goes with this one, if it is empty by then.
+    adopted: Vec<Self>,
 }
 
 impl Drafts {
@@ -55,7 +57,7 @@ impl Drafts {
                 earlier.entry(id).or_default().extend(inodes);
             }
         }
-        let mut this = Self { dir: dir.to_owned(), lists, earlier_lists: 0, earlier };
+        let mut this = Self { dir: dir.to_owned(), lists, earlier_lists: 0, earlier, adopted: Vec::new() };
         // The drafts are the proof that their messages have no files, so the lists must say that first.
         let outdated = this.lists.len();
         if !drafts.is_empty() && (this.earlier.is_empty() || this.remember(&this.earlier.clone()).is_ok()) {
@@ -64,6 +66,16 @@ impl Drafts {
         this.earlier_lists = this.lists.len();
         unsaved.into_iter().try_for_each(|draft| fs::remove_file(draft).or_else(unless_gone))?;
         Ok(this)
+    }
+
+    /// Adds what readers of another folder have left. Call before `remember`.
+    pub fn adopt(&mut self, mut other: Self) {
+        for (id, inodes) in std::mem::take(&mut other.earlier) {
+            self.earlier.entry(id).or_default().extend(inodes);
+        }
+        self.lists.append(&mut other.lists);
+        self.earlier_lists = self.lists.len();
+        self.adopted.push(other);
     }
 
     pub fn create(&self) -> io::Result<NamedTempFile> {

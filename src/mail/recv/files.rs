@@ -9,6 +9,7 @@ use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use splitmesh_api::InboxEntry;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
@@ -47,19 +48,30 @@ impl OutFolder {
     }
 
     /// Readers of other offices or channels may use the same folder, and each has drafts of its own.
-    fn drafts_of(&self, Source { client, channel, .. }: &Source) -> PathBuf {
+    fn drafts_of(&self, client: &Client, channel: Option<&str>) -> PathBuf {
         let name = blake3::derive_key("splitmesh drafts", format!("{} {channel:?}", client.token).as_bytes());
         self.0.join(format!(".splitmesh-{}", hex::encode(&name[..8])))
     }
 
     pub fn has_drafts(&self, source: &Source) -> bool {
-        self.drafts_of(source).exists()
+        self.drafts_of(source.client, source.channel).exists()
     }
 
-    pub fn take_drafts(&self, source: &Source) -> Result<Drafts> {
-        let dir = self.drafts_of(source);
+    /// With those of any other reader that may have saved one of `items`: of all channels, or of that item's.
+    pub fn take_drafts(&self, source: &Source, items: &[Item]) -> Result<Drafts> {
+        let dir = self.drafts_of(source.client, source.channel);
         source.turn.confirm()?;
-        Drafts::take_over(&dir, &self.0).with_context(|| format!("cannot use {}", dir.display()))
+        let mut drafts = Drafts::take_over(&dir, &self.0).with_context(|| format!("cannot use {}", dir.display()))?;
+        let mut channels = BTreeSet::from_iter(items.iter().flat_map(|item| [None, Some(&*item.entry.channel)]));
+        channels.remove(&source.channel);
+        let dirs = channels.into_iter().map(|channel| self.drafts_of(source.client, channel)).filter(|it| it.exists());
+        // Another user's cannot be read, and must not stop this reader.
+        for other in dirs.filter_map(|dir| Drafts::take_over(&dir, &self.0).ok()) {
+            if items.iter().any(|item| other.may_have_named(&item.entry.id)) {
+                drafts.adopt(other);
+            }
+        }
+        Ok(drafts)
     }
 
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.

@@ -242,7 +242,22 @@ fn parse_field(text: &str) -> Result<(String, String)> {
 }
 
 fn parse_duration(text: &str) -> Result<Duration> {
+    // Mail that was meant to lapse in minutes must not stay on its way for months.
+    let is_unclear = text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M");
+    ensure!(!is_unclear, "`M` could be minutes or months: write `m` or `months`");
     let duration = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))?;
     ensure!(duration.as_secs() > 0 && duration.subsec_nanos() == 0, "give whole seconds, 1 or more");
     Ok(duration)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_duration;
+
+    #[test]
+    fn a_duration_is_in_months_only_if_it_says_so() {
+        let seconds = |text| parse_duration(text).ok().map(|duration| duration.as_secs());
+        assert_eq!(["1M", "10 M", "1h30M", "2M1d"].map(seconds), [None; 4]);
+        assert_eq!(["90", "10m", "2d", "1months"].map(seconds), [90, 600, 172_800, 2_630_016].map(Some));
+    }
 }

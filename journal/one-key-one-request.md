@@ -18,4 +18,4 @@ Single sends, batches and bulletins each filed a client's key under names of the
 
 Each new key takes two more reads. A program that gave one key to a batch and to other mail now gets 409.
 
-A bulletin and another send that come at the same moment under one key can both be accepted. No fix was attempted. A lock would not hold among members, so the commit must judge both: a send's that no bulletin has claimed the key, and a bulletin's that no message has it. And a day after a batch's *first* message has settled, only a repeat of the batch finds its key: `?key=` and a single send do not: [that bug is open](bugs/key-lapses-with-a-batchs-first-part.md).
+A bulletin and another send that come at the same moment under one key can both be accepted. No fix was attempted. A lock would not hold among members, so the commit must judge both: a send's that no bulletin has claimed the key, and a bulletin's that no message has it. A commit's only condition is one note. So a send would have to displace a bulletin's claim, which may be that of a dead request, then look for that bulletin's messages to every office, and commit provided that the claim is still gone. A bulletin would look for the send's key after its claim. That touches every keyed send, batch and upload, and was too large to land. From reading the code, the window is as long as the slower request's body takes, since each looks when its headers come. And a day after a batch's *first* message has settled, only a repeat of the batch finds its key: `?key=` and a single send do not: [that bug is open](bugs/key-lapses-with-a-batchs-first-part.md).

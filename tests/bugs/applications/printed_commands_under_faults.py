@@ -22,7 +22,7 @@ FAULTS = [None] if CONTROL else [None, "busy", "cut", "wrong address"]
 def printed(guide):
     """Each command, with the lines that continue it."""
     blocks = "".join(re.findall(r"(?s)```sh\n(.*?)```", (DOCS / guide).read_text()))
-    return re.findall(r"(?m)^curl (?:.*(?:\\|&&)\n)*.*", blocks)
+    return re.findall(r"(?m)^(?:code=\$\()?curl (?:.*(?:\\|&&)\n)*.*", blocks)
 
 
 class Gateway(BaseHTTPRequestHandler):

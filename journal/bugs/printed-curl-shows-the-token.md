@@ -6,6 +6,6 @@
 
 **Cause.** The guide gave the token as an argument, in `-H`. Those are public for as long as curl runs, which is a minute with `wait_s=60`. The guide also says that `api.sock` keeps tokens from local users.
 
-**Fix.** None yet. curl can read the header from a pipe, with `-H @FILE`.
+**Fix.** The guide's `curl` reads the header from a here-document. The example in docs/applications.md still has `-u`, which curl wipes just after it starts, and the webhook's `$URL` is an argument too.
 
-**Test.** `tests/bugs/access/printed_curl_shows_the_token.py`, expected to fail.
+**Test.** `tests/bugs/access/printed_curl_shows_the_token.py`.

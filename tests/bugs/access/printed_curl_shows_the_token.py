@@ -1,8 +1,5 @@
-# Expected to fail: took the office's token from the list of processes
 """A program waits for mail with the commands that docs/api.md begins with, over `api.sock`. Another user of the machine
 lists the processes meanwhile.
-
---control: curl reads the header from a pipe.
 """
 
 import os
@@ -12,9 +9,7 @@ from pathlib import Path
 
 from rig.network import Network
 from rig.program import spawn
-from rig.verdict import CONTROL, need, run, until
-
-BY_PIPE = '-H @<(echo "Authorization: Bearer $(cat office/token)")'
+from rig.verdict import need, run, until
 
 
 def as_other_user(command):
@@ -24,8 +19,6 @@ def as_other_user(command):
 def test():
     printed = re.search(r"```sh\n(.*?)```", (Path(__file__).parents[3] / "docs/api.md").read_text(), re.S)[1]
     opening, wait = printed.split("\n\n")[0], re.search(r'curl .*/v1/inbox\?wait_s=60"', printed)[0]
-    if CONTROL:
-        opening = re.sub(r'-H "Authorization[^"]*"', BY_PIPE, opening)
     net = Network(2, 48)
     net.ready()
     field, hub = net.offices

@@ -18,6 +18,6 @@
 
 **Cause.** Firefox begins under a random name, such as `urBbVCh-.zip.part`, and takes the file's stem only when more bytes come.
 
-**Fix.** None yet. An empty file could wait while any `.part` lies beside it.
+**Fix.** An empty file waits while any `.part` lies beside it, and the log names both. So an abandoned `.part` holds that office's empty files until it is deleted. Other files pass.
 
-**Test.** `tests/bugs/folder/folder_sends_a_stalled_downloads_placeholder.py`, expected to fail.
+**Test.** `tests/bugs/folder/folder_sends_a_stalled_downloads_placeholder.py`.

@@ -103,10 +103,16 @@ impl<'a> Outgoing<'a> {
             let mut queue = Vec::new();
             let (finished, unfinished): (Vec<_>, Vec<_>) = files.into_iter().partition(is_finished);
             let being_written: BTreeSet<_> = unfinished.iter().map(stem).collect();
+            // Firefox's has a random stem at first.
+            let download = unfinished.iter().map(DirEntry::path).find(|it| it.extension() == Some("part".as_ref()));
             for file in finished {
                 let (path, Ok(metadata)) = (file.path(), file.metadata()) else { continue };
                 // A browser holds a download's place with an empty file.
                 if metadata.len() == 0 && being_written.contains(&stem(&file)) {
+                    continue;
+                }
+                if let Some(part) = download.as_ref().filter(|_| metadata.len() == 0 && metadata.is_file()) {
+                    troubles.push(anyhow!("{} is empty, and waits until {} has gone", path.display(), part.display()));
                     continue;
                 }
                 let version = Version::of(&metadata);

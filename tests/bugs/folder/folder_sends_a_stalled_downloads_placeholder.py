@@ -1,4 +1,3 @@
-# Expected to fail: the recipient's report.zip is empty
 """A download stalls just after its first bytes. Firefox then keeps it under a random name, while an empty file holds
 its place. Each file appears whole and once (docs/applications.md).
 

@@ -182,7 +182,6 @@ fn every_fate_is_heard_and_mail_goes_on_in_all_cases() {
 }
 
 #[test]
-#[should_panic(expected = "reads (DeliveredAndForgotten")]
 fn a_thin_recipient_with_a_full_table_tells_of_all_that_it_collected() {
     Case { table: TABLES[0], route: Route::ThinRecipient, rejects: false, loses_news: false }.run().unwrap();
 }

@@ -38,6 +38,8 @@ struct Queue {
     has_compared_authors: bool,
     /// Since the start.
     has_delivered_directly: bool,
+    /// The last offer that could have listed it did not, so its sender has nothing more to ask of it.
+    is_left_out: bool,
 }
 
 #[derive(Default)]

@@ -116,8 +116,11 @@ impl Cursors {
 
     /// Whether its sender would get a wrong idea of its mail, if it asked only after this had gone.
     fn may_be_unheard(&self, key: QueueKey, queue: &Queue) -> bool {
-        // By mailbox nothing shows that news has been heard. But mail that is older than any owed is known to have arrived.
-        self.news.has(key) && !self.crowding.as_ref().is_some_and(|it| it.is_by_mailbox && it.oldest_owed.is_some())
+        // A receipt can be lost or overtaken, so only an offer shows that news has been heard. By mailbox nothing does.
+        // But mail that is older than any owed is known to have arrived.
+        let by_mailbox = self.crowding.as_ref().filter(|it| it.is_by_mailbox);
+        by_mailbox.is_none() && !queue.is_left_out
+            || self.news.has(key) && by_mailbox.is_none_or(|it| it.oldest_owed.is_none())
             || queue.cursor.has_unheard_words()
             || !queue.cursor.lost.is_empty() && !key.0.is_of_parcels()
     }

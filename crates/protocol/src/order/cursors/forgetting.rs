@@ -85,6 +85,10 @@ impl Cursors {
         let key = |queue: &QueueOffer| (queue.stream, queue.ended.unwrap_or(living));
         self.offered = offer.queues.iter().map(key).collect();
         self.offered.sort_unstable();
+        for (key, queue) in &mut self.queues {
+            let is_in_page = offer.page.as_deref().is_none_or(|page| page.has(*key));
+            queue.is_left_out = (is_in_page || queue.is_left_out) && self.offered.binary_search(key).is_err();
+        }
         self.drop_unowed_files(cx, offer, living);
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {

@@ -27,7 +27,6 @@ CI's samples had hidden those three failures. We should have run the whole sweep
 ## Not traced
 
 - With the load at up to four times the cores, a whole run failed `serves_before_old_history` and `a_member_finds_damage_that_no_command_has_touched…`. The first prints too little of the answer to show what differed. Neither test was changed.
-- `mailbox_replays_after_live_snapshot` checks no mark, since its mail does not come again within its minute. Held mail may be stranded there.
 - `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` probably cannot fail: it looks before even a sound parcel would have arrived.
 - The old `store.db` that is put back alone did not show its bug in ten runs. From reading, `take_back_if_deleted` never checks that the log follows on from the database.
 - Each seen once: `recv` with its output closed collects mail that it wrote nowhere. The guide's `curl -C -` gets 416 if the part is already whole. A killed `member add` leaves an empty folder that stops its repeat.

@@ -77,7 +77,7 @@ An independent tester (a model), who wrote none of these changes, read them agai
 | The runner's three tries | Only an open bug that did not show is run again. No failure is. |
 
 The testers' edits of their own scripts were not read. `mailbox_replays_after_live_snapshot` also passes if the mail never comes again, and in a like set-up it did not within 70 s.
-Made to demand that the mail comes again within its 60 s, it failed 10 runs of 10. So it checks no mark today. The cause was not looked for, and the script is unchanged.
+Made to demand that the mail comes again within its 60 s, it failed 10 runs of 10. The rollback [voids the parcel](bugs/moved-office-drops-held-mail.md), so the script now starts the sender, and demands the mail and its mark.
 
 `an_offices_own_key_signs_no_parcel_to_it` had lost its case of a third office. That is back as `…signs_no_parcel_that_its_mailbox_brings_from_a_third`, which fails if a parcel's signature goes unchecked.
 `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` now waits 2 s before it looks. It fails if 0.4's unsigned parcels are opened again, and did so without the wait too.

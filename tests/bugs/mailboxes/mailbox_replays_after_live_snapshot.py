@@ -1,4 +1,5 @@
 """A running recipient and its mailbox get snapshots. In that same run it collects held mail, and both then go back.
+The parcel is then void, so the mail comes again only once its sender is on. It must be marked whenever it comes.
 
 --control: nothing goes back.
 """
@@ -31,7 +32,12 @@ def test():
     for office in copies:
         office.start()
     b.ready()
-    if any(not entry["redelivered"] for entry in within(b.inbox, 60)):
+    again = within(b.inbox, 60)
+    if not again and not CONTROL:
+        a.start()
+        if not (again := within(b.inbox, 120)):
+            return "held mail is stranded, though its sender is on"
+    if any(not entry["redelivered"] for entry in again):
         return "a collected message was shown again with no `redelivered`"
 
 

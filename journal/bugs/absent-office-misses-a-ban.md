@@ -12,6 +12,17 @@ Found by an independent tester (a model). It came with [the fix for retired keys
 
 **Cost.** A pin's page has one more field.
 
-**What is left.** If the first ban too was made after the draft, the office still refuses the list. A thief of the retired key could have signed it to free that relay.
+**Test.** `jammers/absent_office_misses_a_ban.py`
 
-**Test.** `jammers/absent_office_misses_a_ban.py`. What is left has `jammers/absent_office_keeps_a_lifted_ban.py`, which is expected to fail. No fix of it was attempted.
+## If the first ban too was made after the draft
+
+**Cause.** A sync brought the rotation first. The office then refused the list, which a thief of the retired key could have signed to free that relay.
+
+**Fix.** A peer that still goes by the list's key is sent the list before the rotation, as if it had never been off.
+
+**Cost.** Such a peer also takes a thief's list from a relay that had missed the ban. A jammer could always have given it that before the rotation.
+
+**Tests.** `jammers/absent_office_keeps_a_lifted_ban.py`, which now waits until every relay has the rotation, and `a_node_that_missed_a_rotation_takes_the_bans_that_came_before_it`.
+
+**What is left.** An office that hears of the rotation first, as from a file, still refuses the list until `take-over` (`jammers/rotation_by_file_keeps_a_lifted_ban.py`, expected to fail).
+It could take a list that a quorum of relays shows. That was not attempted.

@@ -1,4 +1,3 @@
-# Expected to fail: Goma bans ['north-0'], and HQ ['south-0']
 """While a rotation's draft is with the root, a relay is banned and an office goes off. That ban is lifted and another
 is published. The office comes back before `take-over`, and must go by the same bans as the others.
 
@@ -32,6 +31,10 @@ def test():
     if CONTROL:
         net.cli("roster", "update", "--dir", "Goma", "HQ")
     net.rotate("change.roster")
+    # A relay that hears of the rotation only later would pass that on by itself.
+    delegate = net.json("roster", "show", "HQ")["delegate"]
+    for relay in net.all_relays():
+        until(lambda it=relay: net.json("roster", "show", it).get("delegate") == delegate, 120, f"{relay} lags", 0.2)
     net.start("Goma")
     net.ready("Goma")
     if not within(lambda: banned("Goma") == banned("HQ") == ["south-0"], 40, 0.5):

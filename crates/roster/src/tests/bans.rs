@@ -62,3 +62,18 @@ fn a_retired_key_lifts_no_ban_by_a_shorter_list_or_a_longer() {
     }
     assert!(!node.would_lose_by(&ban(&mut old, &net.delegate, 0)));
 }
+
+#[test]
+fn a_node_that_missed_a_rotation_takes_the_bans_that_came_before_it() {
+    let net = Founded::new(&Blueprint::uniform(12, 60, 1), Keys::Seeded(1)).unwrap();
+    let file = rotation(&net, &net.roster, (Signer::Delegate, &identity(1)), ROUTINE).unwrap();
+    let mut roster = net.roster.clone();
+    ban(&mut roster, &net.delegate, 0);
+    let mut away = roster.clone();
+    roster.apply(&roster.sign_bans(&net.delegate, Vec::new()).unwrap()).unwrap();
+    ban(&mut roster, &net.delegate, 1);
+    roster.apply_all(&file).unwrap();
+    away.apply_all_but(&roster.updates_since(&away.versions()), Roster::would_lose_by).unwrap();
+    assert_eq!(away.banned(), [slot(1, 0)].into());
+    assert_same(&away, &roster);
+}

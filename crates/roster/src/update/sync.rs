@@ -116,10 +116,16 @@ impl Roster {
         let statements = offices.chain(roles).chain(relays.map(Kind::Relays));
         let attestation =
             self.attestation.clone().filter(|it| Some(it.body.rank) > theirs.attestation).map(Kind::Attestation);
-        let bans = self.bans().cloned().filter(|_| self.bans_rank() > theirs.bans).map(Kind::Bans);
+        let mut bans = self.bans().cloned().filter(|_| self.bans_rank() > theirs.bans);
+        // Once they know that its key is retired, they take no list that frees a relay.
+        let their_charter = theirs.charter.checked_sub(1).and_then(|at| self.charters.get(at as usize));
+        let their_epoch = their_charter.map(|it| it.charter.delegate.epoch);
+        let is_retired = |epoch| epoch < self.charter().delegate.epoch;
+        let early_bans = bans.take_if(|it| their_epoch == Some(it.body.epoch) && is_retired(it.body.epoch));
         let their_proofs = theirs.pins.get(&ListId::Offices).map_or(0, |progress| progress.proofs);
         let proofs = self.proofs.values().filter(|_| their_proofs != self.offices.proven_digest());
         let lists = charters.chain(statements).chain(pins).chain(proofs.cloned().map(Kind::Proof));
-        lists.chain(attestation).chain(bans).chain(claims).map(Update::new).collect()
+        let rest = lists.chain(attestation).chain(bans.map(Kind::Bans)).chain(claims);
+        early_bans.map(Kind::Bans).into_iter().chain(rest).map(Update::new).collect()
     }
 }

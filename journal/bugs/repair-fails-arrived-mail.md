@@ -8,7 +8,7 @@
 
 **Cause.** The cursor that stands in for a lost one had neither passwords nor digests. The sender took the first for a thief's, and the second for no proof. No release makes such cursors.
 
-**Fix.** That cursor gets the digests of the inbox's rows, and a receipt that names no author is judged by those alone. Only a queue's last 2,000 or so messages get one. Earlier ones still fail with `maybe_delivered`.
+**Fix.** That cursor gets the digests of the inbox's rows, and a receipt that names no author is judged by those alone. Only a queue's last 2,000 or so messages get one. Earlier ones still fail with `maybe_delivered` (`damage/lost_records_fail_a_long_run_of_arrived_mail.py`, expected to fail).
 
 **Test.** `damage/lost_records_fail_arrived_mail.py`.
 

@@ -1,0 +1,39 @@
+# Expected to fail: the revoked token is accepted
+"""A token's file is saved, and the token is revoked. The office loses its disk, is restored from a backup that is
+later than that, and starts. Only then is the token's file put back.
+
+--control: it is put back before the restore.
+"""
+
+import shutil
+
+from rig.network import Network
+from rig.program import must
+from rig.verdict import CONTROL, need, run
+
+
+def test():
+    net = Network(2, 48)
+    net.ready()
+    office, safe = net.offices[0], net.home / "safe"
+    thief = office.scoped("laptop", "--can", "send,read")
+    safe.mkdir(0o700)
+    for name in "identity.key", "settings.toml", "token", "roster":
+        shutil.copy(office.dir / name, safe)
+    record = shutil.copy(office.dir / "token-laptop.toml", safe if CONTROL else net.home)
+    must("token", "revoke", "--dir", office.dir, "laptop")
+    need(thief.call("GET", "/v1/inbox")[0] == 401, "the token is not revoked")
+    must("backup", "--dir", office.dir, "--out", net.home / "backup")
+    office.stop()
+    shutil.rmtree(office.dir)
+    safe.rename(office.dir)
+    must("restore", "--dir", office.dir, net.home / "backup")
+    office.start()
+    office.ready()
+    if not CONTROL:
+        shutil.copy(record, office.dir)
+    if (status := thief.call("GET", "/v1/inbox")[0]) != 401:
+        return f"the revoked token is accepted: it lists the inbox with {status}"
+
+
+run(test)

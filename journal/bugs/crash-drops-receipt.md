@@ -10,6 +10,6 @@ Found by an independent tester (a model) in 0.7.0. By its code, 0.6.0 has it too
 
 **Fix.** After a crash, an office with a mailbox leaves a receipt for each queue that has had mail within 30 days of its latest, or has only skipped. That needs no stored state.
 
-**Cost.** Each crash costs a receipt of about 32 KB for each recent sender, and among members so does each move of a shard until the next start. Mail that was offered directly and then cancelled still waits a round, since this receipt vouches for no earlier run. The crash of one member of several is not covered.
+**Cost.** Each crash costs a receipt of about 32 KB for each recent sender, and among members so does each move of a shard until the next start. Mail that was offered directly and then cancelled still waits a round, since this receipt vouches for no earlier run. The crash of one member of several is not covered: the simulator's `a_receipt_outlives_the_crash_of_one_member` is expected to fail.
 
 **Test.** `mailboxes/crash_drops_receipt.py`

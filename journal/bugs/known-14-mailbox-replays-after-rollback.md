@@ -51,6 +51,7 @@ failed mail would still be replayed.
 **What is left.** A relay that is replaced takes its file with it. At 5% an hour, enough of the 25 that heard of the last deliveries are left for about a day, and of the 240 that heard of a start for about three.
 And the relays have not heard if every delivery that a snapshot undoes came in the last 30 s before a crash, just after another. Both cases also need a mailbox or another office that went back.
 [Unwitnessed starts](../unwitnessed.md) later mended `tests/bugs/rollbacks/new_relays_miss_a_rollback.py`.
+The simulator's `a_replay_after_the_rollback_of_deliveries_that_no_relay_heard_of_is_marked` shows the second case, and is expected to fail.
 
 **Set aside.** An office could take itself for rolled back whenever too few relays remember it. That would void or mark all the held mail of every office that was off for a long weekend, which is what mailboxes are for.
 Making each delivery wait for a quorum of relays would close the last 30 s, at a round trip and 25 frames for each. Neither was built.

@@ -13,5 +13,8 @@ Found by an independent tester (a model) in 0.7.0. 3f4b90cd made it.
 **Cost.** Two fields in control frames. A sender that stays off with mail half sent, or a mailbox that is off, can make one key serve for 30 days.
 
 **What is left.** The mailbox has this only in memory, and one member does not know another's senders. So the message can still begin again after the mailbox restarts, or if it has members.
+The simulator's `a_message_that_needs_several_shifts_reaches_a_mailbox_that_restarts` shows the first, and is expected to fail.
+
+**A lead.** In that simulator, a recipient with shifts of one minute and no mail kept one key for ten days, since it never got its mailbox's word. With shifts of five minutes it renewed in each. The cause was not traced.
 
 **Test.** `mailboxes/new_sealing_key_restarts_a_deposit.py`

@@ -14,5 +14,6 @@ The first fix held them all, so they read `delivered` until the month's end (`se
 **Cost.** About 35 KB of the reserve for each note, and under twenty notes a month for each sender, counted anew at a start.
 
 **What is left.** A later rejection reads `delivered` until its pause ends, which is at most about as long as the rejections have gone on.
+The simulator's `a_sender_hears_of_each_rejection_within_a_minute_though_the_budget_is_spent` shows that, and is expected to fail.
 
 **Test.** `sending/rejections_pass_a_spent_budget.py`.

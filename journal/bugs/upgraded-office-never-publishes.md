@@ -16,5 +16,6 @@
 That left a restarted sender wrong for 30 minutes (`restarted_sender_reads_other_version.py`). So a relay now answers only when it next meets the office under another version. The true reason thus comes later: over 240 relays after 50 s, where it took 2.
 
 **What is left.** A word that was true when it came counts for 15 minutes, or until a frame from that office.
+`an_office_that_is_upgraded_and_switched_off_soon_stops_reading_as_another_version` shows that with scripted relays, and is expected to fail.
 
 **Tests.** `upgraded_office_never_publishes.py`, `upgraded_office_reads_other_version.py`

@@ -185,3 +185,22 @@ fn a_damaged_message_is_sent_again_whatever_budget_is_spent() {
         assert_all_delivered(&mut sim, seconds(30));
     }
 }
+
+/// Expected to fail: the notes that pass a spent budget leave at pauses that double.
+#[test]
+#[should_panic(expected = "a rejected message reads Some(Delivered)")]
+fn a_sender_hears_of_each_rejection_within_a_minute_though_the_budget_is_spent() {
+    for is_spent in [false, true] {
+        let mut sim = network(2);
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+        let rows = send_many(&mut sim, 8, 100);
+        assert!(sim.run_until(minutes(1), |sim| sim.readings().len() == rows.len()));
+        set_spent(&mut sim, RECIPIENT, is_spent);
+        for row in rows {
+            sim.reject(row, "no");
+            let is_heard = sim.run_until(minutes(1), |sim| sim.progress(row) == Some(Progress::Rejected));
+            assert!(is_heard || is_spent && row > 0, "not even that of {row} is heard");
+            assert!(is_heard, "a rejected message reads {:?}", sim.progress(row));
+        }
+    }
+}

@@ -435,3 +435,61 @@ fn the_parcel_of_collected_mail_goes_to_no_mailbox_whether_or_not_its_key_has_en
     };
     assert!(bytes_to_mailbox(true, revoke) < 2 << 20);
 }
+
+/// Expected to fail: the relays hear of deliveries only every 30 s, so they cannot tell of this rollback.
+#[test]
+#[should_panic(expected = "it comes again with no mark")]
+fn a_replay_after_the_rollback_of_deliveries_that_no_relay_heard_of_is_marked() {
+    let unmarked_replays = |since_a_delivery| {
+        let mut sim = recipient_away(&workload());
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        await_held(&mut sim, &[row]);
+        sim.run_for(seconds(10));
+        act(&mut sim, [Action::Stop(office(MAILBOX))]);
+        shift(&mut sim, RECIPIENT, seconds(20));
+        let direct = sim.send(THIRD, RECIPIENT, 100);
+        assert_read_within(&mut sim, direct, seconds(10));
+        sim.run_for(since_a_delivery);
+        act(&mut sim, [Action::Snapshot { office: RECIPIENT }, Action::Start(office(MAILBOX))]);
+        assert!(sim.run_until(minutes(1), |sim| sim.wait_of(row).is_some()));
+        sim.run_for(seconds(1));
+        sim.cut_power(Node::Office(RECIPIENT));
+        act(&mut sim, [Action::Restore { office: RECIPIENT }]);
+        sim.run_for(minutes(2));
+        sim.replay_parcel(MAILBOX, Some(0));
+        sim.run_for(minutes(2));
+        count_of(&sim, "replayed unmarked to a folder that was copied back")
+    };
+    assert_eq!(unmarked_replays(minutes(1)), 0);
+    assert_eq!(unmarked_replays(seconds(1)), 0, "it comes again with no mark");
+}
+
+/// Expected to fail: a receipt that waits is only in that member's memory.
+#[test]
+#[should_panic(expected = "the receipt died with member")]
+fn a_receipt_outlives_the_crash_of_one_member() {
+    for (member, dies) in [false, true].into_iter().flat_map(|dies| (0..3).map(move |member| (member, dies))) {
+        let mut sim = recipient_away(&workload());
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        await_held(&mut sim, &[row]);
+        act(&mut sim, [SENDER, MAILBOX].map(|which| Action::Stop(office(which))));
+        act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        sim.found_members(RECIPIENT, 3, Duration::from_millis(5));
+        sim.run_for(seconds(20));
+        act(&mut sim, [Action::Start(office(MAILBOX))]);
+        assert!(sim.run_until(minutes(1), |sim| sim.wait_of(row).is_some()));
+        sim.run_for(ms(200));
+        if dies {
+            sim.kill_member((RECIPIENT, member), true);
+            sim.run_for(seconds(2));
+            sim.drop_from_view((RECIPIENT, member));
+        }
+        sim.run_for(minutes(5));
+        sim.cut_all_members(RECIPIENT);
+        act(&mut sim, [Action::Start(office(SENDER))]);
+        sim.run_for(minutes(5));
+        let is_heard = sim.progress(row) == Some(Progress::Collected);
+        assert!(is_heard || dies);
+        assert!(is_heard, "the receipt died with member {member}");
+    }
+}

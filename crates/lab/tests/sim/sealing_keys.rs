@@ -154,3 +154,30 @@ fn a_recipient_that_goes_back_to_before_its_key_loses_no_mail() {
         assert_eq!(rows_read(&sim), [row], "{is_unnoticed}");
     }
 }
+
+/// Expected to fail: the mailbox knows of parcels under way only in memory, so the recipient renews its key.
+#[test]
+#[should_panic(expected = "it begins again in each shift")]
+fn a_message_that_needs_several_shifts_reaches_a_mailbox_that_restarts() {
+    let is_held = |restarts: bool, is_daily: bool| {
+        let mut workload = workload();
+        workload.offices[SENDER].up_mbit_s = 0.5;
+        let mut sim = recipient_away(&workload);
+        let row = sim.send_within(SENDER, RECIPIENT, 4_000_000, minutes(25 * 24 * 60));
+        sim.run_for(minutes(1));
+        assert!(!sim.is_held(row));
+        for nth in 1..=5 {
+            act(&mut sim, [Action::Stop(office(SENDER))]);
+            sim.run_for(seconds(30));
+            if restarts {
+                act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Start(office(MAILBOX))]);
+            }
+            set_day(&mut sim, if is_daily { 2 * nth } else { 0 });
+            shift(&mut sim, RECIPIENT, minutes(5));
+            shift(&mut sim, SENDER, minutes(1));
+        }
+        sim.is_held(row) || sim.wait_of(row).is_some()
+    };
+    assert!(is_held(false, true) && is_held(true, false));
+    assert!(is_held(true, true), "it begins again in each shift");
+}

@@ -254,3 +254,27 @@ fn a_message_that_spent_stock_is_rescued_without_it() {
     assert_all_delivered(&mut sim, seconds(5));
     assert_eq!((count_of(&sim, "rescue"), count_of(&sim, "message keyed with stock")), (1, spent));
 }
+
+/// Expected to fail: the sixth message earns stock, which nothing then spends.
+#[test]
+#[should_panic(expected = "bytes with key ahead")]
+fn key_ahead_costs_a_pair_that_stops_after_six_messages_under_a_twentieth_more() {
+    let cost = |messages| {
+        [false, true].map(|key_ahead| {
+            let mut sim = thin_network(72);
+            sim.configure(SENDER, |config| config.key_ahead = key_ahead);
+            restart(&mut sim, SENDER);
+            for _ in 0..messages {
+                sim.send(SENDER, RECIPIENT, 200_000);
+                assert!(sim.settle(minutes(1)));
+                sim.run_for(seconds(5));
+            }
+            sim.run_for(minutes(1));
+            sim.pipes(Node::Office(SENDER)).0.bytes
+        })
+    };
+    let [without, with] = cost(5);
+    assert!(with < without + without / 20);
+    let [without, with] = cost(6);
+    assert!(with < without + without / 20, "{with} bytes with key ahead, and {without} without");
+}

@@ -4,9 +4,10 @@ use crate::rig::driver::content;
 use crate::rig::thief::{manifest, queue_offer};
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
-use splitmesh_protocol::wire::Offer;
-use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
-use splitmesh_sharing::Shape;
+use splitmesh_protocol::store::Reason;
+use splitmesh_protocol::wire::{Body, Frame, Offer};
+use splitmesh_protocol::{Activity, Incarnation, OfficeConfig, Time};
+use splitmesh_sharing::{Priority, Shape};
 
 #[test]
 fn frames_of_an_earlier_protocol_change_nothing() {
@@ -50,4 +51,30 @@ fn unsigned_shares_of_an_older_office_do_not_get_it_called_faulty() {
     world.inject(&body);
     assert!(!warns_of_unsigned(&mut world, 7));
     assert!(warns_of_unsigned(&mut world, 0), "a start that has spoken this protocol has no excuse");
+}
+
+/// Expected to fail: the relays' word counts for 15 minutes, and none takes it back.
+#[test]
+#[should_panic(expected = "five minutes after the last word")]
+fn an_office_that_is_upgraded_and_switched_off_soon_stops_reading_as_another_version() {
+    let mut world = World::new(&NETWORK, OfficeConfig::default());
+    let id = world.send(VICTIM, STOLEN, 100);
+    let activity = |world: &World| world.victim.office.activity(id, Priority::Normal);
+    let [unreachable, other_version] = [Reason::RecipientUnreachable, Reason::OtherVersion].map(Activity::Waiting);
+    world.run_for(Time::from_secs(60));
+    assert_eq!(activity(&world), unreachable);
+
+    let body = &[7];
+    assert!(matches!(Body::parse(body), Ok(Body::OtherVersion)));
+    let word = Frame::Deliver { from: STOLEN, via: None, body }.encode();
+    for link in world.victim.links.clone().into_values() {
+        world.victim.on_frame(world.now, link, &word);
+    }
+    assert_eq!(activity(&world), other_version);
+
+    world.run_for(Time::from_secs(300));
+    let soon = activity(&world);
+    world.run_for(Time::from_secs(601));
+    assert_eq!(activity(&world), unreachable);
+    assert_eq!(soon, unreachable, "five minutes after the last word");
 }

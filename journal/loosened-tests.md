@@ -81,3 +81,16 @@ Made to demand that the mail comes again within its 60 s, it failed 10 runs of 1
 
 `an_offices_own_key_signs_no_parcel_to_it` had lost its case of a third office. That is back as `…signs_no_parcel_that_its_mailbox_brings_from_a_third`, which fails if a parcel's signature goes unchecked.
 `an_offices_own_key_and_its_mailbox_forge_no_mail_to_it` now waits 2 s before it looks. It fails if 0.4's unsigned parcels are opened again, and did so without the wait too.
+
+## Stricter since that reading
+
+The whole simulator suite passes with these three.
+
+| check | now |
+| --- | --- |
+| The lab's rule for rescues | It judges simulated runs again, unless they had a filter, an impairment, a changed rate, a merger or a lost key. The changed rate is needed: in `a_copy_never_serves_while_the_office_is_only_slow` a link falls to 400 kbit/s, and a message is rescued. |
+| The simulator's | Each start of the recipient excuses one rescue of a message, and no more. |
+| `checker/marks.rs` | It is as in 0.6. It had excused marks on held mail whose recipient the relays had forgotten. The product still makes those, but no test of the suite needs the excuse. A seed that meets one will report it. |
+
+Two stay looser than at first. Any listed fault but jamming still allows the lab's 24 rescues, and we tried no lower count.
+The excuse for mail that both ends may have forgotten stays: without it, both samples of the explorer's seeds that we ran failed.

@@ -92,8 +92,6 @@ struct OfficeFacts {
     crashed: BTreeSet<u32>,
     /// The last start that too few relays remembered the office for.
     unwitnessed: Option<u32>,
-    /// The last by which they had forgotten it altogether.
-    forgotten_by: Option<u32>,
     /// The last start before its disk last went back.
     went_back_after: Option<u32>,
     /// Until it has a successor.

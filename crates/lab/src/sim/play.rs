@@ -152,7 +152,7 @@ impl Sim {
         let run = RunFacts {
             description: format!("simulated, with seed {}", self.options.seed),
             observe: self.options.observe,
-            has_unlisted_faults: true,
+            has_unlisted_faults: self.has_unlisted_faults,
             end_ms: self.checker.ms(self.now),
             setup_s: Duration::from_nanos(self.checker.origin).as_secs_f64(),
             bytes_by_purpose: bytes_since(&self.bytes_at_origin, &self.bytes_by_purpose()),

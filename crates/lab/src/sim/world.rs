@@ -86,6 +86,8 @@ pub struct Sim {
     pub(super) random: fastrand::Rng,
     pub(super) now: Nanos,
     pub(super) kills_cut_power: bool,
+    /// The run has had a fault that can need a rescue, and that no workload can list.
+    pub(super) has_unlisted_faults: bool,
     pub(super) bytes_at_origin: BTreeMap<usize, BTreeMap<String, u64>>,
 }
 
@@ -116,6 +118,7 @@ impl Sim {
             random: fastrand::Rng::with_seed(options.seed),
             now: 0,
             kills_cut_power: false,
+            has_unlisted_faults: false,
             bytes_at_origin: BTreeMap::new(),
             workload,
             options,

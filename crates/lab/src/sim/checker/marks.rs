@@ -84,7 +84,7 @@ impl Checker {
         let (facts, sender, recipient) = (&self.messages[&id], self.sender(id), self.recipient(id));
         let start = self.incarnations[&id.incarnation].number;
         let may_have_lost = |since| recipient.crashed.last() >= Some(&since) || has_gap(recipient, 0);
-        facts.sealed_in_start.is_some_and(|start| may_have_lost(start) || Some(start) <= recipient.forgotten_by)
+        facts.sealed_in_start.is_some_and(may_have_lost)
             || (has_gap(sender, start) || sender.took_epoch_after(start))
                 && may_have_lost(facts.accepted_for_start)
                 && recipient.starts > facts.accepted_for_start

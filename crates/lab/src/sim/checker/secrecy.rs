@@ -137,7 +137,9 @@ impl Checker {
             self.breach(Promise::NeverWeaker, format_args!("{jammers} jammers can stop the first wave of {id}"));
         }
         let (met, recipient_start) = (self.last_start_met(message), self.recipient(message).starts);
-        let planned_for = self.planned_for_start.insert(message, if met == 0 { recipient_start } else { met });
+        // Each start of the recipient excuses one rescue.
+        let start = if met == 0 || keying.rescue > 0 { recipient_start } else { met };
+        let planned_for = self.planned_for_start.insert(message, start);
         if keying.rescue > 0 {
             self.count("rescue");
             // A start of the recipient has other links than the one for which the last plan was made.

@@ -70,11 +70,6 @@ impl Checker {
         facts.unwitnessed = Some(facts.starts);
     }
 
-    pub fn forgotten_by_relays(&mut self, office: OfficeId) {
-        let facts = &mut self.offices[office.0 as usize];
-        facts.forgotten_by = Some(facts.starts);
-    }
-
     pub fn took_era(&mut self, incarnation: Incarnation, era: Era) {
         self.incarnations.entry(incarnation).and_modify(|facts| facts.era = era);
     }

@@ -117,7 +117,6 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 context.report(move |checker| checker.sealed(original.id, &parcel));
             }
         }
-        Command::DoubtParcelsUntil(_) => context.report(move |checker| checker.forgotten_by_relays(office)),
         Command::MarkUnwitnessed => context.report(move |checker| checker.unwitnessed(office)),
         Command::Recall(..) => context.count("sealed mail recalled"),
         Command::SetWatermark(sender, store::Watermark { floor, .. }) => {

@@ -52,6 +52,8 @@ pub struct Holder {
     me: MemberId,
     members: Members,
     serving: Option<Serving>,
+    /// Also from before it serves: the entries that follow its view come before word of that view.
+    passed_below: BTreeMap<Session, u64>,
     /// With those that a crash would bring back into the database.
     named: RangeSet<u64>,
     listed: Claims,
@@ -65,15 +67,14 @@ struct Serving {
     session: Session,
     space: Space,
     pending: BTreeMap<(Session, u64), Vec<Range<u64>>>,
-    passed_below: BTreeMap<Session, u64>,
 }
 
 impl Holder {
     /// For the database as it is on the disk.
     pub fn new(me: MemberId, Named { listed, unadopted }: Named) -> Self {
         let named = listed.iter().chain(unadopted.iter()).cloned().collect();
-        let (members, serving, freed, syncing) = Default::default();
-        Self { me, members, serving, named, listed, unadopted, freed, syncing }
+        let (members, serving, passed_below, freed, syncing) = Default::default();
+        Self { me, members, serving, passed_below, named, listed, unadopted, freed, syncing }
     }
 
     /// `is_in_view` says whether the member's session is this very process's.
@@ -81,12 +82,11 @@ impl Holder {
         self.members.clone_from(members);
         let session = members.session_of(self.me).filter(|_| is_in_view);
         if self.serving.as_ref().map(|serving| serving.session) != session {
-            let (pending, passed_below) = Default::default();
             let space = Space::new(&self.named, file_len);
-            self.serving = session.map(|session| Serving { session, space, pending, passed_below });
+            self.serving = session.map(|session| Serving { session, space, pending: BTreeMap::new() });
         }
+        self.passed_below.retain(|writer, _| !members.has_ended(*writer));
         if let Some(serving) = &mut self.serving {
-            serving.passed_below.retain(|writer, _| !members.has_ended(*writer));
             let ended: Vec<_> = serving.pending.keys().copied().filter(|job| members.has_ended(job.0)).collect();
             ended.into_iter().for_each(|job| serving.end_job(job, &self.named));
         }
@@ -109,8 +109,8 @@ impl Holder {
                 }
             }
             Event::Passed { writer, job, below } => {
+                self.passed_below.insert(writer, below);
                 let Some(serving) = &mut self.serving else { return };
-                serving.passed_below.insert(writer, below);
                 let passed = serving.pending.range((writer, 0)..(writer, below)).map(|(job, _)| *job);
                 for job in passed.chain([(writer, job)]).collect::<Vec<_>>() {
                     serving.end_job(job, &self.named);
@@ -177,7 +177,7 @@ impl Holder {
     /// Says where to write each blob. The writer may be told once the file is synced.
     pub fn allocate(&mut self, put: &Put) -> Result<Vec<u64>, Refusal> {
         let serving = self.serving.as_mut().filter(|serving| serving.session == put.holder).ok_or(Refusal::Unable)?;
-        let passed_below = serving.passed_below.get(&put.writer).copied().unwrap_or(0);
+        let passed_below = self.passed_below.get(&put.writer).copied().unwrap_or(0);
         if self.members.has_ended(put.writer) || put.blobs.iter().any(|(job, _)| *job < passed_below) {
             return Err(Refusal::Unable);
         }
@@ -275,6 +275,18 @@ mod tests {
                 .unwrap()[0]
         });
         assert_eq!(offsets, [BLOCK, 0]);
+    }
+
+    #[test]
+    fn a_late_put_is_refused_though_its_job_passed_in_the_batch_that_let_the_holder_in() {
+        let (mut members, mut holder) = (Members::default(), Holder::new(1, Named::default()));
+        members.on_view(View { number: 1, serving: &[(1, 1), (2, 1)], members: &[1, 2], ..View::default() });
+        let [own, writer] = [1, 2].map(|member| members.session_of(member).unwrap());
+        holder.on_event(&Event::Passed { writer, job: 0, below: 1 });
+        holder.on_members(&members, true, 0);
+        let (since, blobs) = (Duration::ZERO, vec![(0, BLOCK)]);
+        let put = Put { writer, holder: own, is_new_mail: true, leaves_room: 0, since, blobs };
+        assert_eq!(holder.allocate(&put), Err(Refusal::Unable));
     }
 
     #[test]

@@ -54,7 +54,6 @@ fn a_removal_that_ends_just_after_two_disks_fail_loses_no_blob() {
 }
 
 #[test]
-#[should_panic(expected = "more or less on its disk")]
 fn no_stray_block_stays_on_a_members_disk() {
     world::run(60564).unwrap();
 }

@@ -118,8 +118,10 @@ impl Members {
         // The log also counts a voter that has yet to serve.
         let zones = self.count_zones(self.ids().filter(|id| !self.is_leaving(*id)));
         self.layout.least_zones = view.least_zones.min(zones as u8);
-        // The member that stays will have the only copies, and its disk may have failed since it last read them.
-        if wanted_before > 1 && self.copies_wanted() == 1 {
+        // Fewer copies now let a member go, and that many may have failed since they were last read. A leaver that is
+        // away is one of the losses, so those that stay cannot all have failed too, unless one stays alone.
+        let has_lost_one = self.members.values().any(|member| member.is_leaving && member.entered_in.is_none());
+        if self.copies_wanted() < wanted_before && (self.copies_wanted() == 1 || !has_lost_one) {
             self.members.values_mut().for_each(|member| member.is_verified = false);
         }
     }

@@ -48,7 +48,6 @@ fn planted_bugs_are_caught() {
 }
 
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_removal_that_ends_just_after_two_disks_fail_loses_no_blob() {
     world::run(39833).unwrap();
 }

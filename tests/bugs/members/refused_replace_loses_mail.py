@@ -1,4 +1,3 @@
-# Expected to fail: after a command that was refused
 """docs/members.md: with three members, "any one can be lost with its disk, and no mail is lost".
 
 Members 2 and 3 accept a message while 1 is off. They then go off, and 2 loses its disk. At 1, `member replace 3` is
@@ -33,7 +32,7 @@ def test():
         done = behind.cli("member replace", 3, "--out", net.home / "new", timeout=200, show=True)
         need("must be running" in done.err, "the command is not refused")
     emptied.launch()
-    until(lambda: behind.serves() or CONTROL and awaited() == [[3], [3], []], 90, "2 does not start")
+    until(lambda: behind.serves() or awaited() == [[3], [3], []], 90, "2 does not start")
     holder.launch()
     until(lambda: behind.serves() and (holder.serves() or holder.is_dead()), 90, "the office does not come back")
     say(holder.last_words())

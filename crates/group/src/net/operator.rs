@@ -6,11 +6,14 @@ use crate::agreed::entry::{Condition, MemberId};
 use crate::config::Seat;
 use crate::error::{Error, Result};
 use crate::host::Traffic;
-use crate::status::{Phase, Role, Status};
+use crate::status::{Member, Phase, Role, Status};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::{Instant, sleep};
+
+/// The address and status of everyone who answers.
+type Survey = BTreeMap<MemberId, (String, Status)>;
 
 pub struct Operator {
     pub dialler: Dialler,
@@ -59,8 +62,7 @@ impl Operator {
     /// Those that answer can change no member if they are no majority. But a lost voter can return with an empty disk.
     async fn seat_again(&self, member: MemberId, address: &str, may_lose_mail: bool) -> Result<Option<Seat>> {
         let found = self.survey().await?;
-        let latest = found.values().map(|(_, status)| status).max_by_key(|it| (it.view.number, it.members.len()));
-        let members = latest.map_or(&[][..], |status| &status.members);
+        let members = latest_members(&found);
         let voters = members.iter().filter(|it| it.role != Role::Learner);
         let (heard, lost): (Vec<_>, Vec<_>) = voters.partition(|it| found.contains_key(&it.id));
         let Some(old) = lost.iter().find(|it| it.id == member && heard.len() <= lost.len()) else { return Ok(None) };
@@ -82,8 +84,8 @@ impl Operator {
         link.call(request, Bytes::new()).await
     }
 
-    /// The address and status of everyone who answers, following the addresses that they give.
-    async fn survey(&self) -> Result<BTreeMap<MemberId, (String, Status)>> {
+    /// Follows the addresses that the members give.
+    async fn survey(&self) -> Result<Survey> {
         let mut unasked: BTreeSet<String> = self.seat.peers.iter().chain([&self.seat.address]).cloned().collect();
         let (mut asked, mut found) = (BTreeSet::new(), BTreeMap::new());
         while !unasked.is_empty() {
@@ -117,9 +119,20 @@ impl Operator {
                 *condition = Condition::Living;
             }
             // Members that have restarted would otherwise wait for the absentee for ever, and elect nobody to remove it.
-            if let Request::Remove(member, Condition::Dead | Condition::WrittenOff) = request {
-                let declaration = Request::DeclareDead(member);
-                join_all(found.values().map(|(address, _)| self.call(address, &declaration))).await;
+            match request {
+                // A declaration would outlast this command, and let them go on from a log that lacks confirmed mail.
+                Request::Remove(member, Condition::Dead) if lacks_most_logs(&found) => {
+                    why_not = format!(
+                        "more than half of the voters must be running with their disks, since they may have the only \
+                         copy of some mail: start them, or mend the network. If member {member} is gone for good, \
+                         --lose-mail gives that mail up"
+                    );
+                }
+                Request::Remove(member, Condition::Dead | Condition::WrittenOff) => {
+                    let declaration = Request::DeclareDead(member);
+                    join_all(found.values().map(|(address, _)| self.call(address, &declaration))).await;
+                }
+                _ => {}
             }
             for (address, _) in found.values().filter(|(_, status)| status.leader == Some(status.member)) {
                 match self.call(address, &request).await {
@@ -134,6 +147,19 @@ impl Operator {
         }
         Err(silence.unwrap_or(Error::Refused(why_not)))
     }
+}
+
+fn latest_members(found: &Survey) -> &[Member] {
+    let latest = found.values().map(|(_, status)| status).max_by_key(|it| (it.view.number, it.members.len()));
+    latest.map_or(&[], |status| &status.members)
+}
+
+/// Whether the voters that are silent, or have an empty disk and so know of no member, can have confirmed an entry alone.
+fn lacks_most_logs(found: &Survey) -> bool {
+    let voters = latest_members(found).iter().filter(|it| it.role != Role::Learner);
+    let (lacking, rest): (Vec<_>, Vec<_>) =
+        voters.partition(|it| found.get(&it.id).is_none_or(|(_, status)| status.members.is_empty()));
+    lacking.len() > rest.len()
 }
 
 fn check_address(address: &str) -> Result<()> {

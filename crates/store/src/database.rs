@@ -12,6 +12,7 @@ use crate::cipher::{Cipher, DiskKey, random};
 use crate::content::bad_sectors;
 use crate::error::is_lack_of_room;
 use crate::{Error, Result};
+use mender::Mender;
 use pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, PAGE_BYTES, Written};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
@@ -116,10 +117,15 @@ impl Deref for Database {
 
 impl Database {
     pub fn open(dir: &Path, cipher: Arc<Cipher>) -> Result<Self> {
-        // It stays open meanwhile, or SQLite would read its log again.
-        let unchecked = connect(dir)?;
-        let _written = written(dir, &unchecked)?;
-        Ok(Self { connection: connect_with(dir, Some(checksum_key(&unchecked)?), false)?, cipher })
+        let open = || {
+            // It stays open meanwhile, or SQLite would read its log again.
+            let unchecked = connect(dir)?;
+            let _written = written(dir, &unchecked)?;
+            connect_with(dir, Some(checksum_key(&unchecked)?), false)
+        };
+        // The first page has the key of the checksums, so it is read unchecked, and that read asks no mender.
+        let connection = open().or_else(|error| if Mender::mend_first_page(dir)? { open() } else { Err(error) })?;
+        Ok(Self { connection, cipher })
     }
 
     /// For a member's reader. A bad page is then [`Error::Unavailable`], so that nobody takes it for damaged mail.

@@ -1,4 +1,3 @@
-# Expected to fail: a list of sound mail gives 500
 """Promise: an office of one machine mends a bad page of its database as it meets it (docs/store.md).
 
 Trigger: the first page of `store.db` goes bad while the office runs, and a client lists sent mail by state.

@@ -108,6 +108,11 @@ impl Mender {
         self.sums.lock().iter_mut().for_each(|sums| sums.parity.note_copied(number));
     }
 
+    /// For a connection that has failed to open. Says whether to try again.
+    pub fn mend_first_page(dir: &Path) -> io::Result<bool> {
+        Self::of(&dir.canonicalize()?).map_or(Ok(false), |mender| mender.mend(mender.checksum_key, Some(1)))
+    }
+
     /// For a bad page of the database with that key, or of its log if it has no number. Says whether to read it again.
     /// An error leaves open whether it can be mended.
     pub fn mend(&self, key: u32, number: Option<u32>) -> io::Result<bool> {

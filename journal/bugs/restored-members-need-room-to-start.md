@@ -1,6 +1,6 @@
 # A restored backup of members does not start on a nearly full disk
 
-Found by an independent tester (a model) in 0.7.0. It is open.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** On a full disk "the office still starts, its inbox can be read and collected" (docs/store.md).
 
@@ -8,6 +8,8 @@ Found by an independent tester (a model) in 0.7.0. It is open.
 
 **Cause.** Since [a restore makes no second copy](restore-needs-more-disk-than-told.md), the first start must move the bodies (`renew_content`, crates/store/src/content/renewal.rs). Those commits are refused on a nearly full disk.
 
-**Fix.** None yet. That move could use the store's reserve, or `restore` could ask for the room.
+**Fix.** That move may use the store's reserve, and its commits shrink to an eighth of the free disk. Each frees what the next writes over.
+
+**Limit.** It still needs room for one body and the database's log.
 
 **Test.** `backups/restored_members_need_room_to_start.py`

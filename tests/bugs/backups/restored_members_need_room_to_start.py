@@ -1,4 +1,3 @@
-# Expected to fail: the restored office does not start
 """docs/store.md: on a full disk an office still starts, and its inbox can be read and collected.
 
 A backup of three members is restored on a disk where it just fits, and `restore` says that the office can be started.

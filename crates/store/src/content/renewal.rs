@@ -16,7 +16,7 @@ use splitmesh_protocol::store::{Content, PARITY_BYTES, Tables};
 use std::collections::BTreeMap;
 
 const ROWS_IN_COMMIT: usize = 512;
-/// A commit ends early once it has written this much.
+/// A commit ends early once it has written this much, or sooner if the disk is nearly full.
 const BYTES_IN_COMMIT: u64 = 4 << 20;
 
 /// Says whether it has changed the row.
@@ -88,6 +88,7 @@ impl Renewal {
         while let Some(first) = from.take() {
             let page: rusqlite::Result<Vec<(i64, Vec<u8>)>> =
                 store.db.prepare_cached(&read)?.query_map((first, ROWS_IN_COMMIT), |row| row.try_into())?.collect();
+            let most_bytes = BYTES_IN_COMMIT.min(store.disk()?.free / 8).max(1);
             let mut commit = store.begin()?;
             for (key, sealed) in page? {
                 from = key.max(first).checked_add(1);
@@ -95,7 +96,7 @@ impl Renewal {
                 if renew(self, &mut commit, &mut row)? {
                     commit.execute(&write, (commit.store.db.cipher.seal(&row), key))?;
                 }
-                if space(&commit.written) >= BYTES_IN_COMMIT {
+                if space(&commit.written) >= most_bytes {
                     break;
                 }
             }
@@ -160,6 +161,9 @@ impl Renewal {
     /// `None` if it stays where it is. What the catalog lists cannot stay, and is `Some(None)` if it is damaged.
     fn read<T>(&self, commit: &mut Commit, old: Extent, read: impl Fn() -> Result<T>) -> Result<Option<Option<T>>> {
         if old.is_placed() {
+            // The office cannot start without this, so it may take the room that is kept for the database.
+            let room = 2 * u64::from(old.len) + BYTES_IN_COMMIT;
+            commit.store.bodies().into_iter().for_each(|bodies| bodies.let_grow_by(room));
             return unless_damaged(insist(&self.source.file, read)).map(Some);
         }
         let stays = old.has_parity || !commit.can_spare_room(old.len.into())?;

@@ -12,6 +12,6 @@ Found by an independent tester (a model). The fix for backups of 0.7 does not co
 
 **Fix.** For such a backup, `restore` takes the owners from its letters, and names them as it does a listed token. Of several ids under one name, the last to write counts. No new file or list is kept.
 
-**Limit.** At a successor, nothing shows that a token was revoked before the backup. Whoever is then given its name gets its drafts.
+**Limit.** At a successor, nothing shows that a token was revoked [just before the backup](old-backup-passes-on-a-revoked-tokens-drafts.md). Whoever is then given its name gets its drafts.
 
 **Test.** `successor_loses_drafts_of_an_old_backup.py`

@@ -8,7 +8,7 @@ mod erasing;
 mod folders;
 mod index;
 pub(crate) mod letter;
-mod marks;
+pub(crate) mod marks;
 mod received;
 mod sending;
 mod sent;

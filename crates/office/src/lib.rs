@@ -300,7 +300,7 @@ pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey
     let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
     change_data(folder, advice, |dir, owner, key| {
         let restored = Restored::from(backup, dir, owner, key, recovery_key)?;
-        TokenFiles::of(folder).add_owners_of(restored.letters_of_unlisted_tokens()?)?;
+        TokenFiles::of(folder).add_owners_of(|prefix| restored.notes_unless_tokens_are_listed(prefix))?;
         voided = TokenFiles::of(folder).fit_to(|prefix| restored.members_notes(prefix), restored.tokens.as_deref())?;
         // As a member, it would take the backup's records of tokens for the living ones.
         if folder.seat()?.is_some() {

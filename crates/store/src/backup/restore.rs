@@ -51,9 +51,9 @@ impl Restored {
         self.documents(prefix, true)
     }
 
-    /// The letters of a plain office's backup that does not list its tokens.
-    pub fn letters_of_unlisted_tokens(&self) -> Result<Vec<(String, Vec<u8>)>> {
-        if self.tokens.is_some() { Ok(Vec::new()) } else { self.documents(crate::LETTER_PREFIX, false) }
+    /// The same for a plain office's backup that does not list its tokens.
+    pub fn notes_unless_tokens_are_listed(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
+        if self.tokens.is_some() { Ok(Vec::new()) } else { self.documents(prefix, false) }
     }
 
     fn documents(&self, prefix: &str, of_members: bool) -> Result<Vec<(String, Vec<u8>)>> {

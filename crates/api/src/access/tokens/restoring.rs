@@ -4,7 +4,8 @@
 //! be late enough to say so. So only the very files that the office was using keep their secrets.
 
 use super::{DOCUMENT_PREFIX, LEAVER_PREFIX, REVOKED_PREFIX, Record, Token, TokenFiles, name_of, owner_of};
-use crate::mail::letter::Stored;
+use crate::mail::letter::{Document, Stored};
+use crate::mail::marks::Ownerless;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitmesh_durable::Access;
@@ -177,8 +178,11 @@ impl TokenFiles {
     }
 
     /// For a backup from before version 0.7. Of several tokens of one name, all but the last to write were revoked.
-    pub fn add_owners_of(&self, letters: Vec<(String, Vec<u8>)>) -> Result<()> {
-        let letters = letters.into_iter().filter_map(|(_, bytes)| serde_json::from_slice::<Stored>(&bytes).ok());
+    pub fn add_owners_of(&self, notes: impl Fn(&str) -> splitmesh_store::Result<Vec<(String, Vec<u8>)>>) -> Result<()> {
+        // Those versions marked the letters of a revoked token, within an hour.
+        let ownerless = BTreeMap::from_iter(notes(Ownerless::PREFIX)?);
+        let letters = notes(Stored::PREFIX)?.into_iter().filter(|(id, _)| !ownerless.contains_key(id));
+        let letters = letters.filter_map(|(_, bytes)| serde_json::from_slice::<Stored>(&bytes).ok());
         let mut owners = Vec::from_iter(letters.filter_map(|letter| Some((letter.saved_at_ms, letter.owner?))));
         owners.sort();
         let latest = BTreeMap::from_iter(owners.iter().map(|(_, owner)| (name_of(owner), owner)));

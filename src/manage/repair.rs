@@ -27,7 +27,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if mended_pages > 0 {
         say!("Mended {mended_pages} bad pages, with no loss.");
     }
-    let WrittenOff { sent, received, documents, records, commits } = written_off;
+    let WrittenOff { sent, received, documents, records, commits, old_pages } = written_off;
+    if old_pages > 0 {
+        say!(
+            "The last writes to {old_pages} pages are lost, so the office goes on as after a restore. It may have \
+             forgotten later mail and its idempotency keys. Collected mail may come again, as `redelivered`."
+        );
+    }
     if records + commits > 0 {
         say!(
             "The last {commits} writes and {records} records of conversations are lost, so the office goes on as after a \

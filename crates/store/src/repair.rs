@@ -71,7 +71,7 @@ struct Ties {
 
 /// Opens the database that `connect` reads unchecked, in this version's format. If it has bad pages they are mended from
 /// the parity. Failing that it is repaired, and failing that opened as it is. Another office's, or one that has lost
-/// its end, is refused.
+/// its end or has pages that have gone back, is refused.
 pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
     kept_log::take_back_if_deleted(dir, || own_commits(&connect()?, owner))?;
     let examine = || {
@@ -118,6 +118,7 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
             replace(unchecked, dir, Loss::Nothing, Ties::default()).map_err(|_| error)?;
         }
         Some(Err(error @ Error::Damaged(_))) => {
+            refuse_old_pages(sound_pages::count_old_pages(&unchecked, dir).unwrap_or(0))?;
             tracing::error!(%error, "the database is being repaired");
             if let Err(error) = replace(unchecked, dir, Loss::History, Ties::default()) {
                 // The office must start if it can, or nobody could read its mail or take a backup.
@@ -229,6 +230,11 @@ fn refuse_if_behind(totals: &Totals, copy: &Database) -> Result<()> {
     Ok(())
 }
 
+fn refuse_old_pages(count: u64) -> Result<()> {
+    let cause = || format!("{count} pages of {} lack confirmed writes, as an old copy of it does", database::FILE);
+    if count > 0 { Err(Error::damaged(cause())) } else { Ok(()) }
+}
+
 fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
     match (opener, dir.join(SUSPECT_MARK).try_exists()?) {
         (Opener::Member, false) => db.check_tables_except(&["history", "history_index", "keys"]),
@@ -240,6 +246,10 @@ fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
 }
 
 fn replace(unchecked: Database, dir: &Path, loss: Loss, ties: Ties) -> Result<Repaired> {
+    let old_pages = sound_pages::count_old_pages(&unchecked, dir)?;
+    if loss != Loss::Mail {
+        refuse_old_pages(old_pages)?;
+    }
     let (mut written_off, mut lost) = Default::default();
     rebuild::replace_database(dir, |folder| {
         let unchecked = unchecked;
@@ -259,10 +269,11 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss, ties: Ties) -> Result<Re
         if loss == Loss::Mail {
             let (commits, accepted) =
                 if ties.can_catch_up { (0, 0) } else { lose_last_commits(dir, &copy, &mut totals)? };
-            if commits > 0 && copy.replication()?.is_none() {
+            if commits + old_pages > 0 && copy.replication()?.is_none() {
+                totals.header.epoch_state = EpochState::Old;
                 write_off::delete_rows_without_content(dir, &copy)?;
             }
-            let rows = write_off::write_off(&unchecked, &sound, &copy, &mut totals)?;
+            let rows = WrittenOff { old_pages, ..write_off::write_off(&unchecked, &sound, &copy, &mut totals)? };
             written_off = WrittenOff { commits, sent: rows.sent + accepted, ..rows };
             if rows.records > 0 && group_log::folder(dir).try_exists()? {
                 let refusal = || Error::damaged("a member cannot go on without some of its records");
@@ -289,7 +300,7 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss, ties: Ties) -> Result<Re
         Survey::take(&copy, 0, Default::default(), placed.len() as u64)?;
         // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
         let is_current = totals.file == Some(database::file_id(dir)?) && dir.join(commit_count::FILE).try_exists()?;
-        let has_gone_back = totals.file.is_none() || written_off.commits + written_off.records > 0;
+        let has_gone_back = totals.file.is_none() || written_off.commits + written_off.records + old_pages > 0;
         if has_gone_back && totals.header.epoch_state == EpochState::Old {
             totals.file = None;
         } else if is_current || totals.file.is_none() {

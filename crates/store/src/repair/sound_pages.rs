@@ -43,3 +43,21 @@ pub fn all_but_first_are_sound(unchecked: &Database, image: &mut Image) -> Resul
     };
     Ok(image.numbers().filter(&mut is_bad).eq([1]))
 }
+
+/// Counts the pages that pass their checksums, and are not the last that were written. Their rows would pass for sound.
+pub fn count_old_pages(unchecked: &Database, dir: &Path) -> Result<u64> {
+    if !database::has_checksums(unchecked)? {
+        return Ok(0);
+    }
+    let mut image = Image::open(dir)?.knowing(database::written(dir, unchecked)?);
+    image.go_to_start()?;
+    image.advance(unchecked.log_frames()?)?;
+    let (key, mut page) = (database::checksum_key(unchecked)?, [0; _]);
+    let is_old = |&number: &u32| {
+        image.logged(number).is_none()
+            && image.read(number, None, &mut page).is_ok()
+            && pages::is_sound(key, number, &page)
+            && image.is_stale(number, &page)
+    };
+    Ok(image.numbers().skip(1).filter(is_old).count() as u64)
+}

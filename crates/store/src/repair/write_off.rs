@@ -25,6 +25,8 @@ pub struct WrittenOff {
     pub records: u64,
     /// The last ones, which only the log had. What they accepted is among `sent`.
     pub commits: u64,
+    /// Pages that had gone back. Their rows are kept, and the store goes on as one that was restored.
+    pub old_pages: u64,
 }
 
 pub fn write_off(old: &Database, sound: &SoundPages, copy: &Database, totals: &mut Totals) -> Result<WrittenOff> {
@@ -44,7 +46,8 @@ pub fn write_off(old: &Database, sound: &SoundPages, copy: &Database, totals: &m
     if sent > 0 {
         drop_digests_before_lost(copy)?;
     }
-    Ok(WrittenOff { sent, received: fewer(had, totals.header.inbox_messages)?, documents, records, commits: 0 })
+    let received = fewer(had, totals.header.inbox_messages)?;
+    Ok(WrittenOff { sent, received, documents, records, ..WrittenOff::default() })
 }
 
 /// Commits that are lost may have erased it.

@@ -79,9 +79,7 @@ fn a_member_finds_a_dropped_write_after_a_restart() {
     assert!(cases >= 8, "{cases}");
 }
 
-/// Expected to fail: the repair that follows copies the old rows.
 #[test]
-#[should_panic(expected = "a key is forgotten")]
 fn dropped_writes_beyond_the_parity_take_no_row_back() {
     for (dir, _file, store, queued) in (0..).map_while(|nth| with_stale_pages(&[nth, nth + 1])) {
         drop(store);

@@ -1,0 +1,15 @@
+# An old `store.db` that is put back starts, and forgets keys
+
+Seen once by an independent tester (a model) in 0.7.0, and reproduced by a developer (a model).
+
+**How it showed.** An old `store.db` lies under the newer log. The office logs a repair and starts. All 300 sends since that copy are new messages when they are repeated under their keys.
+
+**Cause.** The log has the latest totals, so the count of commits fits. `versions` shows that pages are old, and the start repairs the database. That copy trusts every sealed row, so only a count of live rows could stop it. An earlier script added a draft, which changes such a count, and so showed nothing. It is the same bug as [more dropped writes than the parity mends](dropped-write-takes-rows-back.md).
+
+**Fix.** A start and `repair` refuse a database that still has old pages after mending. `repair --lose-mail` keeps their rows, says so, and goes on as after a restore.
+
+**Tests.** `backups/old_database_forgets_keys.py` and `dropped_writes_beyond_the_parity_take_no_row_back`.
+
+**Cost.** Such an office waits for its operator, even if the old pages were only an index's. Each repair reads the database once more.
+
+**Left.** Only the pages in `versions` are known to be old: up to 65,536, and none if that file is lost or cut. The repair mixes old pages with the log's, so a few settled messages that the old copy had can read `corrupt`.

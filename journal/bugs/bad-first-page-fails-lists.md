@@ -9,3 +9,5 @@ Found by an independent tester (a model) in 0.7.0, with a record check under rep
 **Fix.** If `Database::open` fails, it has the running store's mender look at the first page, and tries once more. Taking the key from the mender was rejected, since a member's database can be replaced by one with another key.
 
 **Test.** `damage/bad_first_page_fails_lists.py`
+
+**Left.** Between a start's own mending and its first sums, some milliseconds, a page that goes bad still ends that start. The next one mends it. With the first page spoilt at a random moment of 200 starts, 16 ended before the fix and 4 after it.

@@ -134,6 +134,9 @@ impl Process {
 
     fn distrust_what_may_be_outdated(&self, store: &mut Store, header: &Header) -> Result<()> {
         let tokens = TokenFiles::of(&self.folder);
+        if let Err(error) = tokens.seal_names_afresh(|prefix| store.reader()?.notes(prefix)) {
+            tracing::warn!(error = format!("{error:#}"), "cannot renew the list of tokens");
+        }
         let is_empty = header.epoch_state == EpochState::New && header.start.is_none();
         let may_be_old = is_empty || header.epoch_state == EpochState::Old;
         for name in if may_be_old { tokens.void_copies() } else { tokens.void_outdated_copies() }? {

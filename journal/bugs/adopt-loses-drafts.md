@@ -1,6 +1,6 @@
 # Staff cannot reach their drafts after `key adopt`
 
-**Open.** Found by an independent tester (a model) in 0.7.0.
+Found by an independent tester (a model) in 0.7.0.
 
 **Promise.** Drafts are kept "until they are sent or discarded" (docs/page.md).
 
@@ -9,5 +9,9 @@
 **How it shows.** No token is named. One that is made again under its old name gets 404 for its drafts, and so does the office's own. By the code they are erased after 30 days. Copying `token-*.toml` beside `data` first avoids that.
 
 **Cause.** Drafts belong to a token's random id. `restore` keeps the ids that a backup lists, and a start beside the very same `data` those in `data/tokens-in-use`. A `data` that counts as old is not asked for them.
+
+**Fix.** `key adopt`, and a start on such a `data`, give each living token of that list a file with no secret, and name it.
+
+**Left.** As with a backup, a token that was revoked after the copy was made is named too, unless the folder knows of that. A member's `data` has no such list, so restore a backup of members.
 
 **Test.** `backups/adopt_loses_drafts.py`

@@ -334,14 +334,17 @@ pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::Repaired> {
     Ok(repaired)
 }
 
-/// Takes over the data folder of a former key. Says how many bodies, keys and drafts only other members had.
-pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<u64> {
-    let mut lacking = 0;
+/// Takes over the data folder of a former key. Says how many bodies, keys and drafts only other members had, and
+/// which scoped tokens must be made again.
+pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<(u64, Vec<String>)> {
+    let (mut lacking, mut voided, tokens) = (0, Vec::new(), TokenFiles::of(folder));
     change_data(folder, "the recovery key is not this data's", |dir, owner, key| {
         lacking = store::rekey(dir, owner, key, recovery_key)?;
+        tokens.seal_names_afresh(|prefix| Reader::of_damaged(dir, key)?.notes(prefix))?;
+        voided = tokens.void_copies()?;
         Ok(ShareFiles::erase_all(dir)?)
     })?;
-    Ok(lacking)
+    Ok((lacking, voided))
 }
 
 fn change_data(

@@ -1,4 +1,3 @@
-# Expected to fail: no token opens the draft
 """docs/encryption.md gives a successor `restore` or `key adopt`. After the first, a scoped token that is made again
 under its name keeps its drafts (docs/operations.md).
 

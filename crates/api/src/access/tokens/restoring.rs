@@ -122,10 +122,16 @@ impl TokenFiles {
     }
 
     /// For a `data` that may be old. Takes the secret from each token whose file is a copy, and gives their names.
-    /// A file that has moved along with both lists is no copy.
+    /// A file that has moved along with both lists is no copy. A token whose file has not come along gets one with no secret.
     pub fn void_copies(&self) -> Result<Vec<String>> {
         self.repeat_listed_revocations()?;
-        self.void_unlisted(self.do_lists_agree())
+        let ([_, twin], has_moved) = (self.lists(), self.do_lists_agree());
+        let mut voided = self.void_unlisted(has_moved)?;
+        let living = self.read_list(&twin).into_iter().filter(|it| !has_moved && !it.is_revoked);
+        // An office must start on a full disk.
+        let added = living.filter_map(|it| it.owner).filter(|owner| self.add_owner(owner).unwrap_or(false));
+        voided.extend(added.map(|owner| name_of(&owner).to_owned()));
+        Ok(voided)
     }
 
     /// The same for a `data` that is the latest. The files beside it may still have been put back, and it knows which live.
@@ -182,7 +188,7 @@ impl TokenFiles {
                 std::fs::remove_file(self.path(&token.name)?)?;
             }
         }
-        owners.iter().try_for_each(|owner| self.add_owner(owner))?;
+        owners.iter().try_for_each(|owner| self.add_owner(owner).map(drop))?;
         Ok(voided()?.map(|token| token.name).collect())
     }
 
@@ -208,16 +214,19 @@ impl TokenFiles {
         // When an office grew, version 0.6 filed its living tokens as revoked too.
         let revoked = if Folder::at(&self.dir).seat()?.is_some() { Vec::new() } else { self.first_revoked()? };
         let revoked = Vec::from_iter(revoked.iter().map(|(name, it)| owner_of(name, it.id.as_deref())));
-        latest.into_values().filter(|owner| !revoked.contains(owner)).try_for_each(|owner| self.add_owner(owner))
+        latest
+            .into_values()
+            .filter(|owner| !revoked.contains(owner))
+            .try_for_each(|owner| self.add_owner(owner).map(drop))
     }
 
-    /// With no secret, unless it is known to be revoked or its name is in use.
-    fn add_owner(&self, owner: &str) -> Result<()> {
+    /// With no secret, unless it is known to be revoked or its name is in use. Says whether it did.
+    fn add_owner(&self, owner: &str) -> Result<bool> {
         if self.path(name_of(owner))?.try_exists()? || self.has_ended(owner)? {
-            return Ok(());
+            return Ok(false);
         }
         let id = owner.split_once('.').map(|(_, id)| id.to_owned());
-        self.write(name_of(owner), &Record { id, ..Record::default() })
+        self.write(name_of(owner), &Record { id, ..Record::default() }).map(|()| true)
     }
 
     fn lists(&self) -> [PathBuf; 2] {

@@ -1,5 +1,6 @@
-"""Drafts belong to one token (docs/page.md). One is revoked under 0.6, which marks its letters within an hour, or at its
-next start. A successor restores a later backup, and gives the name to another person. A colleague keeps her own draft.
+"""Drafts belong to one token (docs/page.md). One is revoked under 0.6, which marks its letters within an hour, or at
+its next start. A successor restores a later backup, and gives the name to another person. A colleague keeps her own
+draft.
 
 --control: a backup of this version.
 """

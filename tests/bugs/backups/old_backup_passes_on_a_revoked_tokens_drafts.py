@@ -1,6 +1,6 @@
 # Expected to fail: opens the draft of one that was revoked
-"""Drafts belong to one token (docs/page.md). One is revoked under 0.6, and a backup is made at once. A successor restores
-it, and gives the name to another person.
+"""Drafts belong to one token (docs/page.md). One is revoked under 0.6, and a backup is made at once. A successor
+restores it, and gives the name to another person.
 
 --control: a backup of this version.
 """

@@ -1,6 +1,6 @@
-"""An old `store.db` is put back by itself, under the newer log. All mail since has been collected, so it has as many live
-rows as the log says. The office must not start and take a repeated send for a new one. `repair` must ask before it goes
-on without those writes, and mail must then move.
+"""An old `store.db` is put back by itself, under the newer log. All mail since has been collected, so it has as many
+live rows as the log says. The office must not start and take a repeated send for a new one. `repair` must ask before
+it goes on without those writes, and mail must then move.
 
 --control: the database stays.
 """

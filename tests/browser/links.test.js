@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
 import { executablePath, isFirefox, network, open, setUp, unlock } from "./browser.js";
-import { call, deliver, splitmesh } from "./network.js";
+import { call, deliver, PATIENCE_MS, person, splitmesh, until } from "./network.js";
 
 setUp();
 
@@ -142,4 +142,30 @@ test("the browser's history has the page, and not its token", { skip: isFirefox 
   }
   const history = readFileSync(join(profile, "Default/History"), "latin1");
   assert.ok(history.includes(address) && !history.includes(token) && !history.includes(office.token));
+});
+
+// Only Chromium's own protocol can press the browser's keys.
+test("a closed tab that is opened again asks for a token", { skip: isFirefox }, async () => {
+  const amina = person(network.office(2), "closes-her-tab");
+  await deliver(network.office(1), amina, { channel: "closes-her-tab", subject: "For Amina" });
+  const args = ["--disable-gpu", "--disable-quic"];
+  const browser = await chromium.launchPersistentContext(join(network.dir, "reopening"), { executablePath, args });
+  try {
+    browser.setDefaultTimeout(PATIENCE_MS);
+    const [keyboard, closed] = [await browser.newCDPSession(await browser.newPage()), await browser.newPage()];
+    await closed.goto(amina.api);
+    await unlock(closed, amina.token);
+    await closed.getByText("For Amina").waitFor();
+    await closed.close();
+    const reopened = await until(async () => {
+      // Ctrl+Shift+T. The browser itself sees only a key that has a native code.
+      const key = { modifiers: 10, key: "T", code: "KeyT", windowsVirtualKeyCode: 84, nativeVirtualKeyCode: 28 };
+      await keyboard.send("Input.dispatchKeyEvent", { type: "rawKeyDown", ...key });
+      return browser.pages().find((page) => page.url().startsWith(amina.api));
+    });
+    await reopened.getByText("For Amina").or(reopened.locator("#token")).filter({ visible: true }).waitFor();
+    assert.ok(await reopened.locator("#token").isVisible(), "it shows her mail");
+  } finally {
+    await browser.close();
+  }
 });

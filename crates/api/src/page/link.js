@@ -94,3 +94,8 @@ export function adoptToken(offered) {
 // The browser may keep this document for Back, and paint it again before any script runs.
 addEventListener("pagehide", () => document.body.classList.add("veiled"));
 addEventListener("pageshow", guardScreen);
+
+// A closed tab that is opened again gets its storage back. Such a load looks like Back, and so does an idle tab's waking.
+const [load] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+if (token && load?.type === "back_forward" && !("wasDiscarded" in document && document.wasDiscarded))
+  dropOfferedToken();

@@ -1,0 +1,14 @@
+# A closed tab opens again with its token
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** The guide says to close the tab on leaving a shared computer. In Chromium the next person pressed Ctrl+Shift+T, and had it back with the first one's mail.
+
+**Cause.** The token is in `sessionStorage`, which a browser keeps for a closed tab until it quits.
+
+**Fix.** A load that the browser calls `back_forward` drops the token, as a link that has lapsed does. A reload, and a tab that Chromium had put to sleep, keep it.
+Back from another site now asks for the token too, unless the browser had kept the whole page. We could not tell a close from a reload as the page ends, so it cannot erase the token then.
+
+**Left.** The token stays in the browser's profile until the tab is reopened or the browser quits. The driver cannot reopen a tab in Firefox, so the fix is not shown there.
+
+**Test.** `a closed tab that is opened again asks for a token`, in `tests/browser/links.test.js`.

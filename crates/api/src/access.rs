@@ -152,7 +152,9 @@ fn forbidden(message: impl Into<String>) -> Error {
 /// The cause is only logged, since whoever asks may be a stranger.
 pub(crate) fn unchecked(error: anyhow::Error) -> Error {
     tracing::error!(error = format!("{error:#}"), "cannot check a token");
-    Error::new(Code::Internal, "the office cannot read its tokens just now: try again")
+    let is_elsewhere = matches!(error.downcast_ref(), Some(splitmesh_store::Error::Unavailable(_)));
+    let code = if is_elsewhere { Code::Busy } else { Code::Internal };
+    Error::new(code, "the office cannot read its tokens just now: try again")
 }
 
 fn unauthorized() -> Error {

@@ -96,6 +96,8 @@ fn with_folder(from: &Folder, new: &Newcomer, take_seat: impl FnOnce() -> Result
         "this member's API listens on {ip}, which the new machine does not have: give --api"
     );
     settings.api = new.api.unwrap_or(settings.api);
+    // A killed run may have left it empty. Only then does this succeed.
+    let _ = fs::remove_dir(&new.out);
     DirBuilder::new().mode(0o700).create(&new.out).with_context(|| format!("cannot create {}", new.out.display()))?;
     let to = Folder::at(&new.out);
     let fill = || {

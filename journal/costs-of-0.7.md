@@ -31,6 +31,49 @@ Each version was judged by its own lab. Waits over the floor are those of a run'
 
 Waits until read are within 1.4%. Syncs are 8 to 9% more, and an office takes 3 to 6% more memory. CPU is 4% higher in two pairs, and 3% lower in the one with the machine's first run.
 
+### After the last fixes
+
+Two later commits of 0.7 ran in turn with 0.6.0 in the same way, but on hosts that were unevenly quiet. Every run read all of its messages, with no breach.
+
+23df66ef, with seeds 82001 to 82003, of 22,091, 22,350 and 21,930 messages:
+
+| | 0.6.0 | 0.7 |
+| --- | --- | --- |
+| p99, ms | 1,592; 1,455; 1,517 | 1,569; 1,456; 1,520 |
+| p50, ms | 176; 171; 184 | 174; 172; 185 |
+| longest stall, s | 3.63; 5.20; 1.82 | 3.59; 5.18; 1.82 |
+| uplink bytes a byte | 1.693; 1.683; 1.685 | 1.695; 1.684; 1.686 |
+| CPU a message, ms | 41.1; 38.6; 36.9 | 40.9; 40.0; 39.5 |
+| syncs a message | 21.4; 21.2; 21.6 | **23.4; 23.1; 23.5** |
+| a field office's peak memory, MB | 40.9; 41.9; 42.6 | **43.1; 44.0; 44.5** |
+| a hub's | 108; 115; 109 | **114; 119; 113** |
+
+bdaa043e, with seeds 83001 to 83003, of 22,167, 22,237 and 22,082 messages:
+
+| | 0.6.0 | 0.7 |
+| --- | --- | --- |
+| the cores' wait for the host, s in all | 331; 138; 156 | 140; 10; 173 |
+| p99 over the floor | 1.537; 1.455; 1.489 | 1.465; 1.396; 1.489 |
+| the same, ms | 1,555; 1,507; 1,752 | 1,481; 1,446; 1,753 |
+| p50 over the floor | 2.684; 2.244; 2.307 | 2.436; 2.065; 2.327 |
+| the same, ms | 213; 188; 192 | 193; 173; 193 |
+| longest stall, s | 3.23; 3.12; 3.38 | 3.03; 3.09; 3.37 |
+| p50 to `accepted`, ms | 14.6; 4.57; 4.56 | 4.79; 2.58; 5.32 |
+| p99 to `accepted`, ms | 156; 50.3; 44.0 | 59.4; 18.2; 59.8 |
+| uplink bytes a byte | 1.678; 1.687; 1.676 | 1.679; 1.688; 1.677 |
+| CPU a message, ms | 43.1; 40.9; 41.4 | 42.4; 39.2; 42.7 |
+| a hub's CPU a message, ms | 5.68; 6.83; 6.87 | 6.85; 7.22; 6.85 |
+| syncs a message | 20.7; 20.9; 21.5 | **23.4; 23.2; 23.5** |
+| a field office's peak memory, MB | 41.9; 42.4; 40.8 | **42.7; 43.4; 43.7** |
+| a relay's | 37.6; 37.7; 37.3 | 37.7; 37.8; 37.6 |
+| a hub's | 127; 108; 111 | 119; 110; 119 |
+
+0.7's shorter waits in the first two pairs are no gain: 0.6.0 had the busier host. In the third, where the host was about as busy for both, waits until read are within 1%.
+**p99 to `accepted` missed its target of 50 ms in two runs of each version.** 0.7's one quiet run had 18 ms.
+
+The later fixes add no cost that shows through this noise. Syncs are 9 to 13% more than 0.6.0's, while 0.7's own count is as before. A field office takes 2 to 7% more memory, and CPU is from 4% lower to 7% higher.
+The saturated hub was not run again.
+
 ## A saturated hub
 
 The real program, with 120 relays. Twenty senders offer a hub 40,000 notes of 4 KB a second for 10 s. Each note that is read is checked for its bytes and order, but there is no drain and no check of secrecy.

@@ -1,15 +1,14 @@
 # A copy of `data` shows the names of scoped tokens
 
-Found by reading, by a developer (a model), in the unreleased 0.7.0.
+**Open.** Found by reading, by a developer (a model), in the unreleased 0.7.0.
 
-**How it showed.** `data/tokens-in-use` had each token's name in the clear, also after its revocation. Those are often people's names, and nothing else in `data` has any.
+**How it shows.** `data/tokens-in-use` has each token's name in the clear, also after its revocation. Those are often people's names, and nothing else in `data` has any.
 
 **Cause.** That file is the twin of the list beside `data`, where the files' own names show them anyway.
 
-**Fix.** The twin's names are sealed under the office's own `token`. The office's key would not do, since `token create` and `token revoke` do not unlock it. If `token` has changed, a start finds each name again by a hash of name and id, among the tokens' files, the other list and the stored letters.
+**Tried, and undone.** We sealed the twin's names under the office's own `token`, since `token create` and `token revoke` do not unlock its key. After a change of `token`, a start found each name again by a hash, among the tokens' files and the stored letters.
+Within minutes an independent tester (a model) showed that this [revived revoked tokens](changed-token-forgets-a-revocation.md) and [ended living ones](failed-start-ends-living-tokens.md). That is worse than the names, and its mends would have had no tester.
+
+**Left to try.** The same, with revocations kept by a hash that needs no name, and with `token` read before the list.
 
 **Test.** `backups/copy_of_data_names_staff.py`
-
-**Cost.** The first start after a change of `token` reads every letter. If the files beside `data` were lost too, it forgets a token that has no file and no letter.
-
-**Left.** The twin shows how many tokens there are, and the lengths of their names. A token of 0.3 has no id, so its hash confirms a guess of its name.

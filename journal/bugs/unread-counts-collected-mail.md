@@ -14,3 +14,5 @@ The next request then looked from the newest message down, and its 40 ms could e
 In an inbox of thousands, a busy office can still take several answers to find all that programs have collected. Its lists never show such mail.
 
 **Test.** `collected mail is not counted as unread…` in `tests/browser/office.check.js`. The browser's test is unchanged, and passes 3 of 3 with the same pauses.
+
+**What the fix bred.** Mail that only an incomplete answer has filed is looked for one answer later than before: `page/unread_after_a_half_indexed_burst.py`. That takes a burst of about 1,000 messages, so we kept the fix.

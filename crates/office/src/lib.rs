@@ -134,9 +134,6 @@ impl Process {
 
     fn distrust_what_may_be_outdated(&self, store: &mut Store, header: &Header) -> Result<()> {
         let tokens = TokenFiles::of(&self.folder);
-        if let Err(error) = tokens.seal_names_afresh(|prefix| store.reader()?.notes(prefix)) {
-            tracing::warn!(error = format!("{error:#}"), "cannot renew the list of tokens");
-        }
         let is_empty = header.epoch_state == EpochState::New && header.start.is_none();
         let may_be_old = is_empty || header.epoch_state == EpochState::Old;
         for name in if may_be_old { tokens.void_copies() } else { tokens.void_outdated_copies() }? {
@@ -337,11 +334,10 @@ pub fn repair(folder: &Folder, may_lose_mail: bool) -> Result<store::Repaired> {
 /// Takes over the data folder of a former key. Says how many bodies, keys and drafts only other members had, and
 /// which scoped tokens must be made again.
 pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<(u64, Vec<String>)> {
-    let (mut lacking, mut voided, tokens) = (0, Vec::new(), TokenFiles::of(folder));
+    let (mut lacking, mut voided) = (0, Vec::new());
     change_data(folder, "the recovery key is not this data's", |dir, owner, key| {
         lacking = store::rekey(dir, owner, key, recovery_key)?;
-        tokens.seal_names_afresh(|prefix| Reader::of_damaged(dir, key)?.notes(prefix))?;
-        voided = tokens.void_copies()?;
+        voided = TokenFiles::of(folder).void_copies()?;
         Ok(ShareFiles::erase_all(dir)?)
     })?;
     Ok((lacking, voided))

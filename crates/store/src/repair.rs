@@ -71,7 +71,7 @@ struct Ties {
 
 /// Opens the database that `connect` reads unchecked, in this version's format. If it has bad pages they are mended from
 /// the parity. Failing that it is repaired, and failing that opened as it is. Another office's, or one that has lost
-/// its end or has pages that have gone back, is refused.
+/// its end, is refused.
 pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
     kept_log::take_back_if_deleted(dir, || own_commits(&connect()?, owner))?;
     let examine = || {
@@ -118,9 +118,10 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
             replace(unchecked, dir, Loss::Nothing, Ties::default()).map_err(|_| error)?;
         }
         Some(Err(error @ Error::Damaged(_))) => {
-            refuse_old_pages(sound_pages::count_old_pages(&unchecked, dir).unwrap_or(0))?;
             tracing::error!(%error, "the database is being repaired");
-            if let Err(error) = replace(unchecked, dir, Loss::History, Ties::default()) {
+            // A successor goes on as after a restore anyway, and cannot run `repair` first.
+            let allowed = if opener == Opener::Successor { Ok(()) } else { refuse_old_pages(&unchecked, dir) };
+            if let Err(error) = allowed.and_then(|()| replace(unchecked, dir, Loss::History, Ties::default())) {
                 // The office must start if it can, or nobody could read its mail or take a backup.
                 tracing::error!(%error, "cannot repair the database");
                 rebuild::resume(dir)?;
@@ -197,6 +198,9 @@ fn repair_rows(
             "members upgrade their stores together: start them all with this version first".into(),
         ));
     }
+    if !may_lose_mail {
+        refuse_old_pages(&unchecked, dir)?;
+    }
     let loss = if may_lose_mail { Loss::Mail } else { Loss::UnreadableHistory };
     replace(unchecked, dir, loss, Ties { lone_member, can_catch_up })
 }
@@ -230,7 +234,9 @@ fn refuse_if_behind(totals: &Totals, copy: &Database) -> Result<()> {
     Ok(())
 }
 
-fn refuse_old_pages(count: u64) -> Result<()> {
+/// A copy would pass their rows for sound. Where they are, they read as damaged.
+fn refuse_old_pages(unchecked: &Database, dir: &Path) -> Result<()> {
+    let count = sound_pages::count_old_pages(unchecked, dir)?;
     let cause = || format!("{count} pages of {} lack confirmed writes, as an old copy of it does", database::FILE);
     if count > 0 { Err(Error::damaged(cause())) } else { Ok(()) }
 }
@@ -247,9 +253,6 @@ fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {
 
 fn replace(unchecked: Database, dir: &Path, loss: Loss, ties: Ties) -> Result<Repaired> {
     let old_pages = sound_pages::count_old_pages(&unchecked, dir)?;
-    if loss != Loss::Mail {
-        refuse_old_pages(old_pages)?;
-    }
     let (mut written_off, mut lost) = Default::default();
     rebuild::replace_database(dir, |folder| {
         let unchecked = unchecked;

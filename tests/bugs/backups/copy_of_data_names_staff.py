@@ -1,6 +1,7 @@
+# Expected to fail: tokens-in-use names
 """docs/encryption.md: a copy of `data` shows no names. One token is made while the office runs, and one is revoked.
 
-Those names are sealed under the office's own token. So that is changed after the folder's files were saved, the disk is
+Hiding them must cost no draft. So the office's own token is changed after the folder's files were saved, the disk is
 lost, and the saved files are put back beside `data`. Each token, kept or made again, must have just its own draft.
 
 --control: the office has no scoped token.

@@ -35,7 +35,9 @@ def test():
 
     if starts(office):
         again = sum(office.try_send(recipient, b"note %d" % n) not in (id, None) for n, id in later.items())
-        return again and f"it starts, and takes {again} of {len(later)} repeated sends for new ones"
+        if again or CONTROL:
+            return again and f"it starts, and takes {again} of {len(later)} repeated sends for new ones"
+        office.stop()
     need(not CONTROL, "it does not start")
     if "--lose-mail" not in (repair := office.cli("repair", show=True)).err:
         return f"`repair` does not ask: {repair.out} {repair.err}"

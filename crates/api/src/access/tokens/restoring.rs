@@ -10,7 +10,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
-use splitmesh_store::{FileId, ValueKey};
+use splitmesh_store::FileId;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -18,50 +18,27 @@ use std::path::{Path, PathBuf};
 /// Lists the files that are in use or revoked. `data` has its twin, so the two agree only if they are of one moment.
 const ORIGINALS: &str = "tokens-in-use";
 
-/// A store's documents whose names begin alike, by the rest of their names.
-type Notes = splitmesh_store::Result<Vec<(String, Vec<u8>)>>;
-
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Original {
     file: FileId,
     /// `cp` can put other bytes in the same file.
     hash: String,
-    /// `None` if it is damaged. The twin has it sealed under the office's own token, since copies of `data` name nobody.
+    /// `None` if it is damaged.
     owner: Option<String>,
-    /// Finds the owner again if that token has changed.
-    owner_hash: Option<String>,
     is_revoked: bool,
 }
 
 impl TokenFiles {
-    /// For an office that starts. If its own token has changed, the twin gets its names back from the files and `notes`.
-    pub fn seal_names_afresh(&self, notes: impl Fn(&str) -> Notes) -> Result<()> {
-        let ([list, twin], lacks_name) = (self.lists(), |it: &Original| it.owner.is_none() && it.owner_hash.is_some());
-        let mut files = self.read_list(&twin);
-        if !files.iter().any(lacks_name) {
-            return Ok(());
-        }
-        let letters = notes(Stored::PREFIX)?.into_iter();
-        let owners = (letters.filter_map(|(_, bytes)| serde_json::from_slice::<Stored>(&bytes).ok()?.owner))
-            .chain(self.all()?.into_iter().map(|token| token.owner))
-            .chain(self.read_list(&list).into_iter().filter_map(|it| it.owner));
-        let owners = BTreeMap::from_iter(owners.map(|owner| (Some(hash_of(&owner)), owner)));
-        files.iter_mut().for_each(|it| it.owner = it.owner.take().or_else(|| owners.get(&it.owner_hash).cloned()));
-        // These have neither a file nor a letter.
-        files.retain(|it| !lacks_name(it));
-        self.write_list(&twin, &files)
-    }
-
     /// For an office that starts, once any copies are void.
     pub fn note_originals(&self) -> Result<()> {
         let _lock = self.lock()?;
         let mut files = self.names()?.iter().map(|name| self.original(name)).collect::<Result<Vec<_>>>()?;
         files.extend(self.listed_revocations().into_values());
         let lists = self.lists();
-        if lists[0].exists() && self.do_lists_agree() && files == self.read_list(&lists[0]) {
+        if lists[0].exists() && self.do_lists_agree() && files == read_list(&lists[0]) {
             return Ok(());
         }
-        lists.iter().try_for_each(|list| self.write_list(list, &files))
+        lists.iter().try_for_each(|list| write_list(list, &files))
     }
 
     pub(super) fn note_original(&self, name: &str) -> Result<()> {
@@ -83,16 +60,16 @@ impl TokenFiles {
         let [list, twin] = self.lists();
         let rewrite = |path: &Path, mut files| {
             edit(&mut files);
-            self.write_list(path, &files)
+            write_list(path, &files)
         };
-        let is_in_twin = self.parse_list(&twin).is_some_and(|files| rewrite(&twin, files).is_ok());
-        let written = if is_in_twin && !list.exists() { Ok(()) } else { rewrite(&list, self.read_list(&list)) };
+        let is_in_twin = parse_list(&twin).is_some_and(|files| rewrite(&twin, files).is_ok());
+        let written = if is_in_twin && !list.exists() { Ok(()) } else { rewrite(&list, read_list(&list)) };
         if is_in_twin { written } else { self.empty_twin().and(written) }
     }
 
     /// Those that either list knows of, since either may have gone back.
     fn listed_revocations(&self) -> BTreeMap<String, Original> {
-        let revoked = self.lists().into_iter().flat_map(|list| self.read_list(&list)).filter(|it| it.is_revoked);
+        let revoked = self.lists().into_iter().flat_map(|list| read_list(&list)).filter(|it| it.is_revoked);
         revoked.filter_map(|it| Some((it.owner.clone()?, it))).collect()
     }
 
@@ -117,7 +94,7 @@ impl TokenFiles {
     }
 
     fn do_lists_agree(&self) -> bool {
-        let [list, twin] = self.lists().map(|path| (path.exists(), self.read_list(&path)));
+        let [list, twin] = self.lists().map(|path| (path.exists(), read_list(&path)));
         list == twin
     }
 
@@ -127,7 +104,7 @@ impl TokenFiles {
         self.repeat_listed_revocations()?;
         let ([_, twin], has_moved) = (self.lists(), self.do_lists_agree());
         let mut voided = self.void_unlisted(has_moved)?;
-        let living = self.read_list(&twin).into_iter().filter(|it| !has_moved && !it.is_revoked);
+        let living = read_list(&twin).into_iter().filter(|it| !has_moved && !it.is_revoked);
         // An office must start on a full disk.
         let added = living.filter_map(|it| it.owner).filter(|owner| self.add_owner(owner).unwrap_or(false));
         voided.extend(added.map(|owner| name_of(&owner).to_owned()));
@@ -142,14 +119,14 @@ impl TokenFiles {
             return Ok(Vec::new());
         }
         let voided = self.void_unlisted(true)?;
-        let owners = self.parse_list(&twin).and_then(|list| {
+        let owners = parse_list(&twin).and_then(|list| {
             list.into_iter().filter(|it| !it.is_revoked).map(|it| it.owner).collect::<Option<Vec<_>>>()
         });
         owners.map_or(Ok(voided), |owners| self.fit_to_owners(&owners, true))
     }
 
     fn void_unlisted(&self, is_twin_current: bool) -> Result<Vec<String>> {
-        let ([listed, twin], mut voided) = (self.lists().map(|list| self.read_list(&list)), Vec::new());
+        let ([listed, twin], mut voided) = (self.lists().map(|list| read_list(&list)), Vec::new());
         for name in self.names()? {
             let (file, hash) = (self.file_id(&name)?, self.hash(&name).ok());
             // A file in use that cannot be read must not stop the office.
@@ -164,7 +141,11 @@ impl TokenFiles {
 
     /// Keeps the names and ids of a store's tokens, so that each keeps its drafts. Gives those that must be made again.
     /// Members keep them in notes, and a plain office's backup has them `listed`.
-    pub fn fit_to(&self, members_notes: impl Fn(&str) -> Notes, listed: Option<&[String]>) -> Result<Vec<String>> {
+    pub fn fit_to(
+        &self,
+        members_notes: impl Fn(&str) -> splitmesh_store::Result<Vec<(String, Vec<u8>)>>,
+        listed: Option<&[String]>,
+    ) -> Result<Vec<String>> {
         self.void_copies()?;
         let token =
             |(name, stored): (String, Vec<u8>)| Some(Token::new(&name, serde_json::from_slice(&stored).ok()?, stored));
@@ -203,7 +184,7 @@ impl TokenFiles {
     }
 
     /// For a backup from before version 0.7. Of several tokens of one name, all but the last to write were revoked.
-    pub fn add_owners_of(&self, notes: impl Fn(&str) -> Notes) -> Result<()> {
+    pub fn add_owners_of(&self, notes: impl Fn(&str) -> splitmesh_store::Result<Vec<(String, Vec<u8>)>>) -> Result<()> {
         // Those versions marked the letters of a revoked token, within an hour.
         let ownerless = BTreeMap::from_iter(notes(Ownerless::PREFIX)?);
         let letters = notes(Stored::PREFIX)?.into_iter().filter(|(id, _)| !ownerless.contains_key(id));
@@ -236,8 +217,7 @@ impl TokenFiles {
     fn original(&self, name: &str) -> Result<Original> {
         let record = self.stored(name)?.and_then(|stored| self.parse(name, &stored).ok());
         let owner = record.map(|record| owner_of(name, record.id.as_deref()));
-        let owner_hash = owner.as_deref().map(hash_of);
-        Ok(Original { file: self.file_id(name)?, hash: self.hash(name)?, owner, owner_hash, is_revoked: false })
+        Ok(Original { file: self.file_id(name)?, hash: self.hash(name)?, owner, is_revoked: false })
     }
 
     fn file_id(&self, name: &str) -> Result<FileId> {
@@ -247,35 +227,17 @@ impl TokenFiles {
     fn hash(&self, name: &str) -> Result<String> {
         Ok(blake3::hash(&self.stored(name)?.unwrap_or_default()).to_string())
     }
-
-    /// Empty, if it cannot be read.
-    fn read_list(&self, path: &Path) -> Vec<Original> {
-        self.parse_list(path).unwrap_or_default()
-    }
-
-    fn parse_list(&self, path: &Path) -> Option<Vec<Original>> {
-        let mut files: Vec<Original> = serde_json::from_slice(&std::fs::read(path).ok()?).ok()?;
-        if let Some(key) = self.key_of_names(path).ok()? {
-            files.iter_mut().for_each(|it| it.owner = it.owner.take().and_then(|it| key.open(&hex::decode(it).ok()?)));
-        }
-        Some(files)
-    }
-
-    fn write_list(&self, path: &Path, files: &[Original]) -> Result<()> {
-        let mut files = files.to_vec();
-        if let Some(key) = self.key_of_names(path)? {
-            files.iter_mut().for_each(|it| it.owner = it.owner.take().map(|it| hex::encode(key.seal(&it))));
-        }
-        Ok(splitmesh_durable::replace(path, Access::Private, &serde_json::to_vec(&files)?)?)
-    }
-
-    /// Only the twin has one. The office's key would not do, since `token create` does not unlock that.
-    fn key_of_names(&self, list: &Path) -> Result<Option<ValueKey>> {
-        let token = (list == self.lists()[1]).then(|| Folder::at(&self.dir).token()).transpose()?;
-        Ok(token.map(|token| ValueKey::derive("splitmesh 7 names of tokens", token.as_bytes())))
-    }
 }
 
-fn hash_of(owner: &str) -> String {
-    blake3::hash(owner.as_bytes()).to_string()
+/// Empty, if it cannot be read.
+fn read_list(path: &Path) -> Vec<Original> {
+    parse_list(path).unwrap_or_default()
+}
+
+fn parse_list(path: &Path) -> Option<Vec<Original>> {
+    serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+}
+
+fn write_list(path: &Path, files: &[Original]) -> Result<()> {
+    Ok(splitmesh_durable::replace(path, Access::Private, &serde_json::to_vec(files)?)?)
 }

@@ -1,0 +1,35 @@
+# Expected to fail at times: there is no way on
+"""docs/store.md: if pages of `store.db` lack confirmed writes, `repair --lose-mail` lets the office go on. An old
+`store.db` is put back by itself. It has queued mail that has since been collected.
+
+--control: the database stays.
+"""
+
+from rig.keeping import starts
+from rig.network import Network
+from rig.verdict import CONTROL, run, until
+
+
+def test():
+    office, recipient = Network(2, 48).offices
+    recipient.greet(office)
+    recipient.stop()
+    ids, got = [office.insist(recipient, b"note %d" % n) for n in range(400)], []
+    office.stop()
+    old = (office.data / "store.db").read_bytes()
+    office.start()
+    recipient.start()
+    ids += [office.insist(recipient, b"note %d" % n) for n in range(400, 700)]
+    until(lambda: got.extend(recipient.drain()) or len(got) >= len(ids), 120, "mail does not arrive")
+    for id in ids:
+        office.await_state(id, "collected")
+    for _ in range(3):
+        office.restart()
+    office.stop()
+    if not CONTROL:
+        (office.data / "store.db").write_bytes(old)
+    if not starts(office) and (repair := office.cli("repair", "--lose-mail")).returncode:
+        return f"there is no way on: {repair.err}"
+
+
+run(test)

@@ -11,7 +11,7 @@ Each replaces what earlier pages say of its subject.
 | [fixes-of-0.7](fixes-of-0.7.md) | What the fixes bred and cost, the tests that changed, and the leads |
 | [true-answers](true-answers.md) | The same for the fixes of wrong answers |
 | [the-hard-remainder](the-hard-remainder.md), [costs-of-0.7](costs-of-0.7.md) | The same for the bugs that needed new mechanisms, and what all of it costs |
-| [last-pass-of-0.7](last-pass-of-0.7.md) | The last small fixes, the closing checks, and what there was no time for |
+| [last-pass-of-0.7](last-pass-of-0.7.md) | The last small fixes and what they bred, the closing checks, and what there was no time for |
 | [loosened-tests](loosened-tests.md), [brief-and-documents](brief-and-documents.md) | Eased checks, gaps to the brief, and documents that disagreed |
 | [digests](digests.md), [sealing-keys](sealing-keys.md) | Thieves who have an office's disk |
 | [roster-proofs](roster-proofs.md), [members-stops](members-stops.md) | What no design can help, with referees' verdicts |

@@ -75,3 +75,4 @@ CI's samples had hidden the sweeps' failures. We should have run the whole sweep
 - In `a_copy_never_serves_while_the_office_is_only_slow`, a message is rescued though its only faults are a slowed link and a twin.
 - One probe of bc1c23d1 hung after `repair --lose-mail`.
 - `send /dev/stdin` with its input closed sends an empty message.
+- From reading: the DHIS2 recipe tries an empty body again for ever, and a secret in a webhook's address shows in the list of processes.

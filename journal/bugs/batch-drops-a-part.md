@@ -11,3 +11,5 @@ With a bare line feed before a boundary, the second part went to the recipient o
 but a doubled end mark, or a line that only starts like a short boundary, loses nothing. It costs a second search of each batch, which was not timed.
 
 **Test.** `tests/bugs/sending/batch_drops_a_part.py`, and `no_part_is_dropped_or_joined_to_another`.
+
+**Left.** An independent tester (a model) showed that two parts are still joined if the boundary follows no line break, a bare CR, a space or a byte order mark. RFC 2046 makes that content.

@@ -9,6 +9,6 @@
 **Fix.** A load that the browser calls `back_forward` drops the token, as a link that has lapsed does. A reload, and a tab that Chromium had put to sleep, keep it.
 Back from another site now asks for the token too, unless the browser had kept the whole page. We could not tell a close from a reload as the page ends, so it cannot erase the token then.
 
-**Left.** The token stays in the browser's profile until the tab is reopened or the browser quits. The driver cannot reopen a tab in Firefox, so the fix is not shown there.
+**Left.** The token stays in the browser's profile: the tester found it in Chromium's `Session Storage` after the browser had quit. The driver cannot reopen a tab in Firefox, so the fix is not shown there.
 
 **Test.** `a closed tab that is opened again asks for a token`, in `tests/browser/links.test.js`.

@@ -39,6 +39,8 @@ Four new testers took the fixes for half an hour, and found eight regressions, i
 | A download's placeholder | Later files pass an empty one | Kept it, with an upgrade step. |
 | A touched file | One that became unreadable stays in `sending`, seen once | Kept it. |
 
+A fifth took the changes that followed, and found two more. The closed tab's fix drops refused words on Back, which is listed. The mend of old pages made one step of the guide unsafe, which is corrected.
+
 ## The closing checks
 
 Independent testers (models) recorded clients' requests under faults, and checked them against the promises.

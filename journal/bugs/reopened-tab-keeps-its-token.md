@@ -12,3 +12,5 @@ Back from another site now asks for the token too, unless the browser had kept t
 **Left.** The token stays in the browser's profile: the tester found it in Chromium's `Session Storage` after the browser had quit. The driver cannot reopen a tab in Firefox, so the fix is not shown there.
 
 **Test.** `a closed tab that is opened again asks for a token`, in `tests/browser/links.test.js`.
+
+**What the fix bred.** Such a Back also drops words that the office had refused to save, where they used to return. An independent tester (a model) found that. It takes a full disk and an ignored warning, so we kept the fix. `tests/browser/open_bugs.test.js` shows it.

@@ -11,6 +11,7 @@ from rig.program import PROGRAM, cli, release
 from rig.verdict import CONTROL, need, run, until, within
 
 RELEASES = [release("0.1"), release("0.2"), release("0.3"), release("0.4"), release("0.5"), release("0.6")]
+RELEASES += [release("0.7")]
 
 
 def what_is_lost(old):

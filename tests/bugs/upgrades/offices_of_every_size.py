@@ -1,5 +1,5 @@
 # Takes minutes.
-"""docs/members.md, upgrading. Offices of 0.5 and of 0.6, with one to six members, are stopped in turn or killed, and
+"""docs/members.md, upgrading. Offices of 0.5 to 0.7, with one to six members, are stopped in turn or killed, and
 start with this version in any order. Every member must then have all of the mail.
 
 It takes a seeded sample. --all: every case. --only=N: the cases with N members. --control: they were of this version.
@@ -16,8 +16,9 @@ from rig.holdings import Holdings
 from rig.program import PROGRAM, must, release
 from rig.verdict import CONTROL, run, say, until
 
-RELEASES = {"0.5": release("0.5"), "0.6": release("0.6")}
+RELEASES = {"0.5": release("0.5"), "0.6": release("0.6"), "0.7": release("0.7")}
 SAMPLE = [("0.5", 6, SIGKILL), ("0.6", 4, SIGTERM), ("0.6", 2, SIGKILL), ("0.6", 1, SIGKILL)]
+SAMPLE += [("0.7", 3, SIGKILL), ("0.7", 2, SIGTERM), ("0.7", 1, SIGKILL)]
 
 
 def leave_alone(net, old):

@@ -32,6 +32,11 @@ fn members_of_version_0_5_open_whole_and_can_then_lose_a_disk() {
     crate::common::with_all_ports_to_itself(|| open_whole_and_lose_a_disk("0.5.0"));
 }
 
+#[test]
+fn members_of_version_0_7_open_whole_and_can_then_lose_a_disk() {
+    crate::common::with_all_ports_to_itself(|| open_whole_and_lose_a_disk("0.7.0"));
+}
+
 fn open_whole_and_lose_a_disk(version: &str) {
     let (dir, fixture) = (tempfile::tempdir().unwrap(), format!("tests/commands/members/released/{version}.tar.gz"));
     let mut unpack = Command::new("tar");
@@ -55,5 +60,9 @@ fn open_whole_and_lose_a_disk(version: &str) {
     assert_files(&field, &["out-0", "out-1", "bulletin"]);
     assert_files(&members[0], &["in-0", "in-1"]);
     let claimed = insist(&members[1..], "POST", "/v1/inbox/claim?limit=1", &[], b"").json();
-    assert_eq!(claimed["messages"][0]["filename"], "in-0", "a lease of the earlier version holds nothing");
+    if version < "0.7" {
+        assert_eq!(claimed["messages"][0]["filename"], "in-0", "a lease of the earlier version holds nothing");
+    } else {
+        assert_eq!(claimed["messages"], serde_json::json!([]), "the lease still holds its channel");
+    }
 }

@@ -186,7 +186,8 @@ def hub_part(bench: Bench) -> Figures:
 
 def second_half(bench: Bench) -> Figures:
     run = bench.play()
-    return run.costs() | run.stalls() | run.over_floor(row for row in run.rows if 2 * run.due[row] >= run.due[-1])
+    late = (row for row in run.rows if 2 * run.due[row] >= run.due[-1])
+    return run.processors() | run.costs() | run.stalls() | run.over_floor(late)
 
 
 def cpu(bench: Bench) -> Figures:

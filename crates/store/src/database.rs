@@ -32,7 +32,7 @@ pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
 pub const LOG_COPY_FILE: &str = "store.db-wal.new";
-pub const FORMAT: u32 = 7;
+pub const FORMAT: u32 = 8;
 
 pub struct Schema {
     pub format: u32,

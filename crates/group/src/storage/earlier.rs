@@ -1,4 +1,4 @@
-//! The end of a log that 0.4, 0.5 or 0.6 wrote, and its place in this version's.
+//! The end of a log that a version from 0.4 to 0.7 wrote, and its place in this version's.
 
 use super::segment::Segments;
 use super::wal::{self, Base, Wal};
@@ -17,9 +17,11 @@ enum Change {
     Truncate(#[n(0)] u64),
     #[n(3)]
     SecondAppend(#[n(0)] Entry, #[n(1)] Option<LogId>),
-    /// Its proposals have this version's form.
+    /// The proposals of this and the next have this version's form.
     #[n(4)]
     ThirdAppend(#[n(0)] Entry, #[n(1)] Option<LogId>),
+    #[n(5)]
+    FourthAppend(#[n(0)] Entry, #[n(1)] Option<LogId>),
 }
 
 /// The entries that lead on from `applied`, as far as `translate` can put their proposals into this version's form.
@@ -34,7 +36,9 @@ pub async fn tail(
             let needs_translating = matches!(change, Change::SecondAppend(..));
             match change {
                 Change::Truncate(index) => drop(entries.split_off(&index)),
-                Change::SecondAppend(entry, previous) | Change::ThirdAppend(entry, previous) => {
+                Change::SecondAppend(entry, previous)
+                | Change::ThirdAppend(entry, previous)
+                | Change::FourthAppend(entry, previous) => {
                     entries.split_off(&entry.id.index);
                     entries.insert(entry.id.index, (entry, previous, needs_translating));
                 }

@@ -22,6 +22,8 @@ enum Change {
     #[n(4)]
     ThirdAppend(#[n(0)] Entry),
     #[n(5)]
+    FourthAppend(#[n(0)] Entry),
+    #[n(6)]
     Append(#[n(0)] Entry),
 }
 
@@ -108,6 +110,7 @@ async fn beyond(segments: &Segments, checkpoint: &Checkpoint) -> io::Result<Vec<
                 Change::FirstAppend(Entry(id, payload))
                 | Change::SecondAppend(Entry(id, payload))
                 | Change::ThirdAppend(Entry(id, payload))
+                | Change::FourthAppend(Entry(id, payload))
                 | Change::Append(Entry(id, payload)) => {
                     entries.split_off(&id.index);
                     let session = match payload {

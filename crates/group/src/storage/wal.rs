@@ -34,15 +34,18 @@ pub struct Base {
 pub enum Change {
     #[n(0)]
     Base(#[n(0)] Base),
-    /// Entries of 0.3, of 0.4 and 0.5, and of 0.6. They are dropped, once the members have [agreed](crate::agree_to_upgrade) to that.
+    /// Entries of 0.3, of 0.4 and 0.5, of 0.6, and of 0.7. They are dropped, once the members have
+    /// [agreed](crate::agree_to_upgrade) to that.
     #[n(1)]
     FirstAppend,
     #[n(3)]
     SecondAppend,
     #[n(4)]
     ThirdAppend,
-    /// With the entry before it, so that a lost record cannot splice two histories.
     #[n(5)]
+    FourthAppend,
+    /// With the entry before it, so that a lost record cannot splice two histories.
+    #[n(6)]
     Append(#[n(0)] Entry, #[n(1)] Option<LogId>),
     /// Drops the entries from this index on.
     #[n(2)]
@@ -77,7 +80,7 @@ impl Wal {
             for record in records {
                 match decode(&record.bytes).ok_or(io::Error::other("a later version wrote this log"))? {
                     Change::Base(new) => base = new,
-                    Change::FirstAppend | Change::SecondAppend | Change::ThirdAppend => {}
+                    Change::FirstAppend | Change::SecondAppend | Change::ThirdAppend | Change::FourthAppend => {}
                     Change::Truncate(index) => truncate(&mut entries, index),
                     Change::Append(entry, previous) => {
                         truncate(&mut entries, entry.id.index);
@@ -137,7 +140,11 @@ impl Wal {
             match change {
                 Change::Base(new) => base = new.clone(),
                 Change::Append(entry, _) => end = end.max(entry.id.index + 1),
-                Change::Truncate(_) | Change::FirstAppend | Change::SecondAppend | Change::ThirdAppend => {}
+                Change::Truncate(_)
+                | Change::FirstAppend
+                | Change::SecondAppend
+                | Change::ThirdAppend
+                | Change::FourthAppend => {}
             }
         }
         // A purge closes the segment, so that the next one can erase it.

@@ -25,8 +25,8 @@ const FRAMES_AHEAD: usize = 64;
 const HANDSHAKES: usize = 256;
 /// The byte before TLS, by which a connection goes to its threads. It changes with the meaning of the log's entries, so
 /// that members which would apply them differently do not hear each other.
-const FOR_THE_LOG: u8 = b'n';
-const FOR_CONTENT: u8 = b'e';
+const FOR_THE_LOG: u8 = b'o';
+const FOR_CONTENT: u8 = b'f';
 /// Every version from 0.6 on shakes hands after this one, and then closes.
 const ANY_VERSION: u8 = b'?';
 /// With those of 0.5, 0.4 and 0.3.

@@ -42,7 +42,7 @@ const SENDER: Fixture = Fixture {
 };
 const RECIPIENT: Fixture =
     Fixture { folder: "format-2/recipient", sent: 0, unsettled: &[], uncollected: &[135, 140], starts: 0, ..SENDER };
-const ENCRYPTED: [Fixture; 8] = [
+const ENCRYPTED: [Fixture; 10] = [
     Fixture { folder: "format-3/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-3/recipient", ..RECIPIENT },
     Fixture { folder: "format-4/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
@@ -51,6 +51,8 @@ const ENCRYPTED: [Fixture; 8] = [
     Fixture { folder: "format-5/recipient", ..RECIPIENT },
     Fixture { folder: "format-6/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
     Fixture { folder: "format-6/recipient", ..RECIPIENT },
+    Fixture { folder: "format-7/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
+    Fixture { folder: "format-7/recipient", ..RECIPIENT },
 ];
 
 /// Those that were not encrypted.
@@ -183,7 +185,7 @@ impl Fixture {
             let (row, stored) = (&message.row, message.ledgers[0].clone());
             assert_eq!(
                 (row.id.to_string(), row.order.to_string(), row.accepted_at),
-                (audited.id, audited.cursor, audited.accepted_at)
+                (audited.id, audited.cursor.rsplit('-').next().unwrap().into(), audited.accepted_at)
             );
             let exposure = row.exposure.as_ref().unwrap();
             assert_eq!(exposure.worst_coalition, audited.exposure["worst_coalition"]);

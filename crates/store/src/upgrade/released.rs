@@ -49,7 +49,7 @@ pub fn schema(format: u32) -> Option<Schema> {
             sql: &[COMMON_TABLES, HISTORY_TABLES],
         }),
         3..=5 => Some(Schema { format, ..SCHEMA }),
-        6 => Some(Schema { format, ..crate::database::SCHEMA }),
+        6 | 7 => Some(Schema { format, ..crate::database::SCHEMA }),
         _ => None,
     }
 }

@@ -51,12 +51,12 @@ pub fn read(path: Option<&Path>, spool_dir: &Path) -> Result<Input> {
         ensure!(size <= LARGEST_MESSAGE, "{name} is over the limit of {} GiB", LARGEST_MESSAGE >> 30);
         Ok(size)
     };
-    ensure!(path.is_some() || !crate::output::is_closed(io::stdin()), "standard input is closed: name a file");
     let mut stream = match path {
         Some(path) => File::open(path).with_context(|| format!("cannot open {name}"))?,
         None => io::stdin().as_fd().try_clone_to_owned()?.into(),
     };
     let metadata = stream.metadata()?;
+    ensure!(!metadata.is_dir(), "{name} is a folder, or a stream that is closed: name a file");
     // Those in /proc have no length, and other bytes at each reading.
     if metadata.is_file() && metadata.len() > 0 {
         within_limit(metadata.len().saturating_sub(stream.stream_position()?))?;

@@ -22,7 +22,7 @@ FAULTS = [None] if CONTROL else [None, "busy", "cut", "wrong address"]
 def printed(guide):
     """Each command, with the lines that continue it."""
     blocks = "".join(re.findall(r"(?s)```sh\n(.*?)```", (DOCS / guide).read_text()))
-    return re.findall(r"(?m)^(?:code=\$\()?curl (?:.*(?:\\|&&)\n)*.*", blocks)
+    return re.findall(r"(?m)^curl (?:.*(?:\\|&&)\n)*.*", blocks)
 
 
 class Gateway(BaseHTTPRequestHandler):
@@ -59,6 +59,7 @@ def test():
     def succeeds(command, office, fault, id=""):
         Gateway.office, Gateway.fault = office, fault
         env = {"PATH": os.environ["PATH"], "API": f"http://127.0.0.1:{server.server_port}", "ID": id}
+        env["BYTES"] = "50000"
         return subprocess.run(["sh", "-c", command], env=env, capture_output=True).returncode == 0
 
     def saved():
@@ -85,6 +86,12 @@ def test():
         has_succeeded = succeeds(command, hq, fault, id) or succeeds(command, hq, None, id)
         if not has_succeeded or sorted(saved()) != sorted([*earlier, body]):
             wrong.append(f"`{command[:28]}` leaves other files than were sent after {fault}")
+    resuming, earlier = next(it for it in saves if ".part" in it), saved()
+    id = field.send(hq, os.urandom(50_000))
+    field.await_state(id, "delivered")
+    Path(f"{id}.part").write_bytes(os.urandom(60_000))
+    if succeeds(resuming, hq, None, id) or saved() != earlier:
+        wrong.append("a `.part` that is longer than the message passes for it")
     return "; ".join(wrong)
 
 

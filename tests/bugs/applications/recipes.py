@@ -68,6 +68,7 @@ def test():
     expected = dict.fromkeys([answer["id"], a.send(b, b"good", "&channel=dhis2"), text, file], ("collected", None))
     expected[a.send(b, b"bad", "&channel=forms")] = ("rejected", "the webhook answered 422")
     expected[a.send(b, b"bad", "&channel=dhis2")] = ("rejected", "no such period")
+    expected[a.send(b, b"", "&channel=dhis2")] = ("rejected", "the report is empty")
     for heading in ["A webhook", "A DHIS2 import", "E-mail"]:
         spawn(["sh", "-c", recipe(heading)], env=env | {"SPLITMESH_DIR": b.dir})
     if not within(lambda: all(a.fate(id) == fate for id, fate in expected.items()), 120):

@@ -1,4 +1,3 @@
-# Expected to fail: it was handed over twice
 """`recv --out` ends between saving and collecting. While the next one fetches that message, the program that reads the
 folder moves the saved file away. `recv` must recognise it or ask (docs/cli.md).
 

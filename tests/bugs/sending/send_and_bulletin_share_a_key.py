@@ -1,13 +1,16 @@
-# Expected to fail: a send and a bulletin under one key both went
-"""A send and a bulletin of other bytes come at once under one key. One must get 409 (docs/api.md).
+"""A send and a bulletin come at once under one key. Bulletins have keys of their own (docs/api.md), so both go, in either
+order, and a repeat of each gets its own id and sends nothing.
 
 --control: one after the other.
 """
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.network import Network
-from rig.verdict import CONTROL, need, run
+from rig.verdict import CONTROL, run
+
+TRIES = 300
 
 
 def test():
@@ -16,16 +19,21 @@ def test():
     a, b = net.offices
 
     def post(path, key):
-        return a.call("POST", f"/v1/{path}", path.encode(), Idempotency_Key=key)[0]
+        status, answer = a.call("POST", f"/v1/{path}", f"{path} {key}".encode(), Idempotency_Key=key)
+        return status, json.loads(answer).get("id")
 
     paths = ["bulletins", f"messages?to={b}"]
     with ThreadPoolExecutor(1 if CONTROL else 2) as pool:
-        for key in range(300):
+        for key in range(TRIES):
             paths.reverse()
-            answers = sorted(pool.map(post, paths, [str(key)] * 2))
-            if answers == [202, 202]:
-                return f"a send and a bulletin under one key both went, at try {key + 1}"
-            need(answers == [202, 409], f"they got {answers}")
+            first, repeat = (list(pool.map(post, paths, [str(key)] * 2)) for _ in range(2))
+            if [status for status, _ in first] != [202, 202] or repeat != first:
+                return f"at try {key + 1} they got {first}, and their repeats {repeat}"
+    last = a.send(b, b"last")
+    a.await_state(last, "delivered")
+    expected = [f"{path} {key}".encode() for path in paths for key in range(TRIES)] + [b"last"]
+    if sorted(body for _, body in b.take(len(expected), 120)) != sorted(expected) or b.inbox():
+        return "the recipient did not get each once"
 
 
 run(test)

@@ -78,7 +78,7 @@ pub async fn send(
     if headers.contains_key(send::RECIPIENT_ID) {
         return Err(Error::bad_request("a bulletin goes to many offices, so it has no `Recipient-Id`"));
     }
-    let key = send::idempotency_key(&headers)?.map(|key| key_to_send_under(&api, &access, key)).transpose()?;
+    let key = send::idempotency_key(&headers)?.map(|key| filed_key(&api, &access, key)).transpose()?;
     let audience = Audience::of(&api, &access, options.with_headers(&headers)?).await?;
     if key.is_none() {
         audience.require_anyone()?;
@@ -92,15 +92,6 @@ pub async fn send(
 
 fn filed_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
     send::filed_key(api, access, key, |key| Ok(Bundle::load(api, &key_record(key))?.is_some()))
-}
-
-/// Refuses one that another kind of request has.
-fn key_to_send_under(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
-    if sent_under(api, access, key)?.is_none() && send::known_use(api, &send::request_key(api, access, key)?)?.is_some()
-    {
-        return Err(Error::new(Code::IdempotencyConflict, "the idempotency key has sent mail that is no bulletin"));
-    }
-    filed_key(api, access, key)
 }
 
 /// A message of the bulletin that has this key of a client's, while that is in force.

@@ -512,7 +512,7 @@ pub fn filed_key(api: &Api, access: &Access, key: &[u8], is_in_use: impl Fn(&[u8
 }
 
 /// As this member's store has it.
-pub fn known_use(api: &Api, key: &[u8]) -> Result<FirstUse> {
+fn known_use(api: &Api, key: &[u8]) -> Result<FirstUse> {
     Ok(api.office.reader().first_use(retry_key(key, &[]))?)
 }
 
@@ -521,7 +521,7 @@ fn message_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
 }
 
 /// For a client's own key, which may be that of a batch from before version 0.7.
-pub fn request_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
+fn request_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
     let (own, of_batch) = (message_key(api, access, key)?, message_key(api, access, &batch_key::numbered(key, 0))?);
     match known_use(api, &of_batch) {
         Ok(None) => Ok(own),
@@ -530,25 +530,12 @@ pub fn request_key(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
     }
 }
 
-fn check_no_bulletin_has(api: &Api, access: &Access, key: &[u8]) -> Result<()> {
-    // Before version 0.7, other mail could have the same key.
-    if bulletins::sent_under(api, access, key)?.is_some() && known_use(api, &request_key(api, access, key)?)?.is_none()
-    {
-        return Err(Error::new(Code::IdempotencyConflict, "the idempotency key has sent a bulletin"));
-    }
-    Ok(())
-}
-
 fn key_of_single(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
-    match check_no_bulletin_has(api, access, key) {
-        Err(error) if error.error == Code::IdempotencyConflict => Err(error),
-        // Damage to other requests' records must not refuse this one. The commit judges its own key.
-        _ => request_key(api, access, key).or_else(|_| message_key(api, access, key)),
-    }
+    // Damage to other requests' records must not refuse this one. The commit judges its own key.
+    request_key(api, access, key).or_else(|_| message_key(api, access, key))
 }
 
 fn key_of_batch(api: &Api, access: &Access, key: &[u8]) -> Result<Vec<u8>> {
-    check_no_bulletin_has(api, access, key)?;
     // Before version 0.7, a single send could have the key itself meanwhile.
     let earlier = message_key(api, access, &batch_key::numbered(key, 0))?;
     if known_use(api, &earlier)?.is_some() { Ok(earlier) } else { message_key(api, access, key) }

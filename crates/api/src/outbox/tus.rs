@@ -208,7 +208,9 @@ async fn show(api: App, access: Access, Named(name): Named<String>) -> Result<Re
     // The label goes at the acceptance, so the row is read again after it.
     let label = label(&api, open(&api, &access, &name)?.0).await;
     let (_, upload, len) = open(&api, &access, &name)?;
-    let metadata = if upload.accepted.is_some() { None } else { Some([("upload-metadata", label?.metadata)]) };
+    let metadata = if upload.accepted.is_some() { None } else { Some(label?.metadata) };
+    // tus allows no empty one.
+    let metadata = metadata.filter(|pairs| !pairs.is_empty()).map(|pairs| [("upload-metadata", pairs)]);
     Ok(([("upload-length", len.to_string())], metadata, progress(offset(&upload, len), upload.accepted), ())
         .into_response())
 }

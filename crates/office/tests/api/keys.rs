@@ -1,4 +1,4 @@
-//! An idempotency key names one request, of whatever kind.
+//! An idempotency key names one send or batch, and apart from that one bulletin.
 
 use crate::harness::{Network, SAFE_FLEET, multipart};
 use splitmesh_api::Right;
@@ -31,10 +31,23 @@ fn under_a_used_key_any_request_is_its_repeat_or_is_refused() {
             client.post(&format!("/v1/{path}"), &headers, body)
         };
         let newest = || office.list("/v1/messages?order=newest&limit=1")[0]["id"].clone();
-        send(first).json(202);
+        let answer = send(first).json(202);
         assert_eq!(client.get(&format!("/v1/messages?key={key}")).json(200)["messages"].as_array().unwrap().len(), 1);
         let before = newest();
+        if (first.1 == "bulletins") != (second.1 == "bulletins") {
+            let (other, sent) = (send(second).json(202), newest());
+            assert_ne!(sent, before, "{second:?} after {first:?}");
+            assert_eq!([send(second).json(202), send(first).json(202)].map(ids), [other, answer].map(ids));
+            assert_eq!(newest(), sent, "{second:?} after {first:?}");
+            continue;
+        }
         assert_eq!(send(second).status, if first.0 == second.0 { 202 } else { 409 }, "{second:?} after {first:?}");
         assert_eq!(newest(), before, "{second:?} after {first:?}");
     }
+}
+
+/// An answer without its states, which move on.
+fn ids(answer: serde_json::Value) -> Vec<serde_json::Value> {
+    let each = answer["messages"].as_array().cloned().unwrap_or_else(|| vec![answer]);
+    each.iter().map(|it| it["id"].clone()).inspect(|id| assert!(id.is_string(), "{each:?}")).collect()
 }

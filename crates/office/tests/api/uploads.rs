@@ -109,3 +109,14 @@ fn a_bad_upload_is_refused_at_once_and_an_empty_one_is_accepted_at_once() {
     let id = header(&try_create(&office, 0, TO_ITSELF, &[]), "message-id").unwrap();
     assert_eq!(office.message(&id)["bytes"], 0);
 }
+
+#[test]
+fn an_upload_shows_the_metadata_that_it_was_given_and_no_empty_one() {
+    let network = Network::start(SAFE_FLEET);
+    let office = network.office(0);
+    let shown = |created: Answer| {
+        header(&office.call("HEAD", &header(&created, "location").unwrap(), &[TUS], b""), "upload-metadata")
+    };
+    assert_eq!(shown(try_create(&office, 9, TO_ITSELF, &[])).as_deref(), Some(TO_ITSELF));
+    assert_eq!(shown(office.post("/v1/uploads", &[TUS, ("Upload-Length", "9"), ("Recipient-Id", "0")], b"")), None);
+}

@@ -88,8 +88,9 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
-/// Whether the other end of a finished handshake has proved the office's own key.
-pub type PeerCheck = Arc<dyn Fn(&rustls::CommonState) -> bool + Send + Sync>;
+/// Passes a finished handshake whose other end has proved the office's own key, under a suite that may carry frames.
+/// [`io::ErrorKind::Unsupported`] says that only the key is right.
+pub type PeerCheck = Arc<dyn Fn(&rustls::CommonState) -> io::Result<()> + Send + Sync>;
 
 /// Turns `host:port` into a connected socket that does not block.
 pub type Dial = Arc<dyn Fn(&str) -> BoxFuture<'static, io::Result<std::net::TcpStream>> + Send + Sync>;
@@ -100,7 +101,7 @@ pub struct Connector {
     pub dial: Dial,
     pub client: Arc<rustls::ClientConfig>,
     pub server: Arc<rustls::ServerConfig>,
-    pub is_member: PeerCheck,
+    pub check_peer: PeerCheck,
 }
 
 /// TOML's integers are signed.

@@ -8,6 +8,7 @@ mod lines;
 mod machine;
 mod net;
 mod oracle;
+mod raft_suite;
 mod removals;
 mod replica;
 mod restarts;

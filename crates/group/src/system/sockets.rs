@@ -93,9 +93,7 @@ impl Sockets {
     }
 
     fn open(&self, mut stream: TlsStream<impl Socket + 'static>) -> io::Result<Connection> {
-        if !(self.connector.is_member)(stream.get_ref().1) {
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it does not hold this office's key"));
-        }
+        (self.connector.check_peer)(stream.get_ref().1)?;
         match &mut stream {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER)),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER)),
@@ -133,7 +131,9 @@ impl Sockets {
     pub async fn finds_other_version(&self, address: &str) -> bool {
         let shake = |opening| timeout(self.tuning.control_patience, self.dial(address, opening));
         let (own, others) = tokio::join!(shake(&[FOR_THE_LOG]), join_all(OTHER_VERSIONS.map(shake)));
-        !matches!(own, Ok(Ok(_))) && others.iter().any(|other| matches!(other, Ok(Ok(_))))
+        let has_key =
+            |shaken: &io::Result<_>| shaken.as_ref().err().is_none_or(|it| it.kind() == io::ErrorKind::Unsupported);
+        !matches!(own, Ok(Ok(_))) && others.iter().flatten().any(has_key)
     }
 }
 

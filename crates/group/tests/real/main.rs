@@ -100,7 +100,7 @@ async fn strangers_clones_and_bad_requests_are_refused() {
     let is_unheard = |result: Result<_, _>| matches!(result, Err(Error::NobodyAnswers(_)));
     assert!(is_unheard(machine.operate(|seat, _| admin::list(seat, &new_connector())).await));
     let distrust = |connector: &splitmesh_group::Connector| splitmesh_group::Connector {
-        is_member: Arc::new(|_| false),
+        check_peer: Arc::new(|_| Err(std::io::ErrorKind::PermissionDenied.into())),
         ..connector.clone()
     };
     assert!(is_unheard(machine.operate(move |seat, connector| admin::list(seat, &distrust(connector))).await));

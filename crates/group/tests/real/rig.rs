@@ -102,7 +102,7 @@ pub fn new_connector() -> Connector {
         let address = address.to_owned();
         Box::pin(async { TcpStream::connect(address).await?.into_std() })
     });
-    Connector { dial, client: client.unwrap().into(), server: server.unwrap().into(), is_member: Arc::new(|_| true) }
+    Connector { dial, client: client.unwrap().into(), server: server.unwrap().into(), check_peer: Arc::new(|_| Ok(())) }
 }
 
 pub struct Machine {

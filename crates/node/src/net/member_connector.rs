@@ -5,13 +5,14 @@ use super::Clock;
 use super::dialler::Dialler;
 use super::resolver::{LookUp, look_up};
 use super::tcp::Tcp;
-use super::tls::{Tls, proved_key};
+use super::tls::{Tls, peer_key, proved_key};
 use super::transport::{Transport, Waker};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
+use rustls::CommonState;
 use splitmesh_group::{Connector, Dial};
 use splitmesh_protocol::{LinkId, Time};
-use splitmesh_roster::Identity;
+use splitmesh_roster::{Identity, PublicKey};
 use std::net::TcpStream;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
@@ -24,11 +25,17 @@ type Request = (String, oneshot::Sender<io::Result<TcpStream>>);
 
 pub fn member_connector(identity: &Identity) -> Result<Connector> {
     let (Tls { client, server }, own_key) = (Tls::new(identity)?, identity.public());
-    // Members tell their versions apart before TLS.
-    let is_member = Arc::new(move |connection: &_| proved_key(connection).is_ok_and(|key| key == own_key));
+    let check_peer = Arc::new(move |connection: &_| check_member(connection, own_key));
     let dialling = Dialling::start(look_up)?;
     let dial: Dial = Arc::new(move |address| Box::pin(dialling.dial(address)));
-    Ok(Connector { dial, client, server, is_member })
+    Ok(Connector { dial, client, server, check_peer })
+}
+
+fn check_member(connection: &CommonState, own_key: PublicKey) -> io::Result<()> {
+    if !proved_key(connection).is_ok_and(|key| key == own_key) {
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it does not hold this office's key"));
+    }
+    peer_key(connection).map(drop).map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))
 }
 
 /// Its thread ends when it is dropped.
@@ -91,6 +98,37 @@ mod tests {
     use socket2::{Domain, Socket, Type};
     use std::net::{SocketAddr, TcpListener};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    /// What a member makes of a client that offers `client`.
+    fn verdict_on(client: &Tls) -> Result<(), io::ErrorKind> {
+        let member = member_connector(&Identity::from_seed([1; 32])).unwrap();
+        let name = std::net::IpAddr::from([127, 0, 0, 1]).into();
+        let mut ends: [rustls::Connection; 2] = [
+            rustls::ClientConnection::new(client.client.clone(), name).unwrap().into(),
+            rustls::ServerConnection::new(member.server).unwrap().into(),
+        ];
+        for from in [0, 1, 0] {
+            let mut wire = Vec::new();
+            ends[from].write_tls(&mut wire).unwrap();
+            let mut unread = &wire[..];
+            while !unread.is_empty() {
+                ends[1 - from].read_tls(&mut unread).unwrap();
+                ends[1 - from].process_new_packets().unwrap();
+            }
+        }
+        (member.check_peer)(&ends[1]).map_err(|error| error.kind())
+    }
+
+    #[test]
+    fn a_member_needs_the_offices_key_and_the_suite_of_links() {
+        use rustls::crypto::{CryptoProvider, aws_lc_rs};
+        let [own, other] = [1, 2].map(|seed| Identity::from_seed([seed; 32]));
+        let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384];
+        let plain_gcm = Tls::with_provider(&own, CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+        assert_eq!(verdict_on(&Tls::new(&own).unwrap()), Ok(()));
+        assert_eq!(verdict_on(&Tls::new(&other).unwrap()), Err(io::ErrorKind::PermissionDenied));
+        assert_eq!(verdict_on(&plain_gcm.unwrap()), Err(io::ErrorKind::Unsupported));
+    }
 
     async fn reached(dialling: &Dialling, name: &str) -> SocketAddr {
         let socket = tokio::time::timeout(Time::from_secs(20), dialling.dial(name)).await;

@@ -38,7 +38,7 @@ pub struct Tls {
 impl Tls {
     pub fn new(identity: &Identity) -> Result<Self, Error> {
         let provider = CryptoProvider {
-            // Earlier versions know only the second. It shows who they are, and lets members upgrade in turn.
+            // Earlier versions know only the second. It shows who they are, and carries no frame.
             cipher_suites: vec![suite::suite(), aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
             ..aws_lc_rs::default_provider()

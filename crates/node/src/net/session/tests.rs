@@ -1,5 +1,7 @@
 //! Two sessions back to back, in memory.
 
+mod decoder;
+
 use super::*;
 use crate::net::tls::OtherVersion;
 use rustls::ClientConfig;

@@ -1,5 +1,5 @@
-"""The webhook's address often holds its secret. While the recipe of docs/applications.md posts to it, no process has that
-in its arguments, which any user can read.
+"""The webhook's address often holds its secret. While the recipe of docs/applications.md posts to it, no process has
+that in its arguments, which any user can read.
 """
 
 from pathlib import Path

@@ -1,5 +1,5 @@
-"""A batch that is written by hand lacks the CR LF before a boundary. It must be refused whole, and never give one part to
-another part's recipient.
+"""A batch that is written by hand lacks the CR LF before a boundary. It must be refused whole, and never give one part
+to another part's recipient.
 
 --control: the CR LF is there.
 """

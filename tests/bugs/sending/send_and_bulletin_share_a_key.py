@@ -1,5 +1,5 @@
-"""A send and a bulletin come at once under one key. Bulletins have keys of their own (docs/api.md), so both go, in either
-order, and a repeat of each gets its own id and sends nothing.
+"""A send and a bulletin come at once under one key. Bulletins have keys of their own (docs/api.md), so both go, in
+either order, and a repeat of each gets its own id and sends nothing.
 
 --control: one after the other.
 """

@@ -2,7 +2,6 @@
 
 mod anchor;
 mod ban;
-mod birthmark;
 mod delegate;
 mod differences;
 mod draft;

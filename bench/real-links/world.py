@@ -80,9 +80,10 @@ class World:
             slots = f"--slots={self.relay_count // OPERATORS}"
             self._admin("network", "add-operator", roster, name, "--key", keys[name], slots)
         self._admin("network", "sign", roster, "--dir=root", "--yes")
-        self._admin("roster", "update", "--dir=delegate", roster)
+        network = "--network=" + json.loads(self._admin("roster", "show", roster))["network"]
+        self._admin("roster", "update", "--dir=delegate", roster, network)
         for number, name in enumerate(operators):
-            self._admin("roster", "update", "--dir", name, roster)
+            self._admin("roster", "update", "--dir", name, roster, network)
             for relay in range(number, self.relay_count, OPERATORS):
                 host = f"r{relay}.{name}.test" if with_names else HOST
                 options = [f"--relay-dir=relay{relay}", f"--address={host}:{FIRST_PORT + relay}", "--site=here"]
@@ -93,8 +94,9 @@ class World:
         for office in ["hq", "field"]:
             key = self._key("init", "office", office, "--unlocked")
             self._admin("delegate", "enrol", "--dir=delegate", office, "--key", key, "--site=here", "--out", roster)
+        self._admin("delegate", "first-voters", "--dir=delegate", "--from=delegate", "--out", roster)
         for folder in ["hq", "field", *(f"relay{relay}" for relay in range(self.relay_count))]:
-            self._admin("roster", "update", "--dir", folder, roster)
+            self._admin("roster", "update", "--dir", folder, roster, network)
         self.start_relays()
         self.start_office("hq")
         self.await_links("hq")

@@ -90,11 +90,11 @@ pub enum Command {
         #[arg(long)]
         former_is_stopped: bool,
     },
-    /// State which relays vote, once, in a network that comes from 0.5 or earlier. Those that its roster has dropped must be stopped
+    /// State which relays vote, once: in a new network, or one from 0.5 or earlier. Those that its roster has dropped must be stopped
     FirstVoters {
         #[command(flatten)]
         signatory: SignatoryArgs,
-        /// A fresh export of a running node's roster, for when no office runs this version yet
+        /// The roster that lists the relays: the delegate's own folder in a new network, or else a fresh export of a running node's
         #[arg(long, value_name = "FILE", required_unless_present = "office")]
         from: Option<PathBuf>,
     },

@@ -7,13 +7,7 @@ use std::path::Path;
 
 /// The roster in a folder, or in a file from elsewhere, which has all its signatures checked.
 pub fn read(source: &Path) -> Result<Roster> {
-    if source.is_dir() { held_by(&Folder::at(source)) } else { Ok(file::import(source)?) }
-}
-
-pub fn held_by(folder: &Folder) -> Result<Roster> {
-    let dir = folder.path().display();
-    ensure!(folder.roster_path().exists(), "{dir} has no roster yet: run `splitmesh roster update --dir {dir} FILE`");
-    folder.roster()
+    if source.is_dir() { Folder::at(source).roster() } else { Ok(file::import(source)?) }
 }
 
 /// Adds what `other` has to `roster`, and returns the number of updates that were new.

@@ -1,7 +1,7 @@
-//! `splitmesh delegate first-voters`: the step that gives an upgraded network its one quorum.
+//! `splitmesh delegate first-voters`: the step that gives a new or upgraded network its one quorum.
 //!
-//! No relay may take its own roster's word for that, since an earlier version can write any fleet into a folder, on
-//! either side of a split.
+//! It is never taken unasked. A delegate's folder cannot show that no copy of it has begun the network, and an earlier
+//! version can write any fleet into a relay's folder, on either side of a split.
 
 use super::signatory::{Signatory, SignatoryArgs};
 use super::{Report, files};

@@ -185,11 +185,7 @@ fn secret_in(path: &Path, folder: &Folder) -> Result<Secret> {
 pub fn run(command: Command) -> Result<Report> {
     let done = |words: &str| Ok(Report::new(words, json!({})));
     match command {
-        Command::New { dir, lock } => {
-            let key = create_locked(&Folder::at(&dir), &lock.or_ask()?)?;
-            super::birthmark::make(&dir).with_context(|| format!("cannot write in {}", dir.display()))?;
-            Ok(report(key))
-        }
+        Command::New { dir, lock } => Ok(report(create_locked(&Folder::at(dir), &lock.or_ask()?)?)),
         Command::Show(Holder { dir }) => Ok(report(Folder::at(dir).identity()?.public())),
         Command::Lock { holder: Holder { dir }, lock } => {
             let folder = Folder::at(dir);

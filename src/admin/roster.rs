@@ -36,7 +36,7 @@ pub enum Command {
         dir: PathBuf,
         /// A roster file, or another folder
         source: PathBuf,
-        /// Refuse the roster unless its network has this id. A folder keeps to the network of its first roster
+        /// The network's id, which `network sign` showed. A folder's first roster needs it, and the folder then keeps to that network
         #[arg(long, value_name = "ID")]
         network: Option<String>,
         /// Remove operators through a node that is stopped, or operators or relays through one that has no quorum. Give it only once their relays are known to be stopped, or the removal to be published
@@ -52,7 +52,7 @@ pub fn run(command: Command) -> Result<Report> {
         Command::Show { source, all } => Ok(show(&files::read(&source)?, all)),
         Command::Export { dir, file } => {
             let folder = Folder::at(dir);
-            let roster = files::held_by(&folder)?;
+            let roster = folder.roster()?;
             files::check_replaceable(&file, &roster)?;
             let mut updates = roster.updates_since(&Default::default());
             if folder.token_path().exists() {
@@ -62,12 +62,18 @@ pub fn run(command: Command) -> Result<Report> {
             Ok(Report::new(format!("Wrote {}.", file.display()), json!({ "network": roster.network().to_string() })))
         }
         Command::Update { dir, source, network, removed_are_stopped } => {
-            let offered = files::read(&source)?;
+            let (folder, offered) = (Folder::at(dir), files::read(&source)?);
             let id = offered.network().to_string();
-            let is_expected = network.is_none_or(|expected| expected.eq_ignore_ascii_case(&id));
+            let is_expected = network.as_ref().is_none_or(|expected| expected.eq_ignore_ascii_case(&id));
             ensure!(is_expected, "{} is the roster of another network, {id}", source.display());
+            // Anybody can sign a network that lists this folder's key. The error leaves the file's id out, lest it be copied.
+            ensure!(
+                network.is_some() || folder.roster_path().exists() || !folder.identity_path().exists(),
+                "nothing was taken. A folder's first roster needs `--network ID`, or whoever made the file would choose its \
+                 network. Ask the agency for the id, which `splitmesh roster show` prints at any of its nodes"
+            );
             let enclosed = if source.is_dir() { Vec::new() } else { file::read_updates(&source)? };
-            take(&Folder::at(dir), &offered, &enclosed, removed_are_stopped)
+            take(&folder, &offered, &enclosed, removed_are_stopped)
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Where the delegate or an operator signs: a folder with its key and its copy of the roster.
 
 use super::publishing::Publisher;
-use super::{Report, birthmark, files};
+use super::{Report, files};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_api::Status;
@@ -47,7 +47,7 @@ impl Signatory {
         let turn = File::open(&args.dir)?;
         turn.lock().with_context(|| format!("cannot lock {dir}"))?;
 
-        let mut roster = files::held_by(&folder)?;
+        let mut roster = folder.roster()?;
         if let Some(office) = &args.office {
             let office = Publisher::open(office)?.roster()?;
             ensure!(roster.network() == office.network(), "that office belongs to another network");
@@ -119,26 +119,20 @@ impl Signatory {
         Ok(Folder::at(&self.args.dir).roster_file()?.save(&self.roster)?)
     }
 
-    /// The first offices begin the network, so its first voters are signed with them.
+    /// A folder that knows no office may be a backup or a later key's, so only a person can say that the network is new.
     pub fn record_offices(&mut self, entries: BTreeMap<OfficeId, OfficeEntry>) -> Result<()> {
-        let mut updates = self.roster.sign_offices(&self.identity, entries)?;
-        let is_first = !updates.is_empty() && !self.roster.has_had_office();
-        let mut founding = self.roster.sign_first_voters(&self.identity)?.filter(|_| is_first);
-        // A later key has a new folder too, and the root may have appointed it on a file that lists no office.
-        updates.extend(founding.take_if(|_| self.roster.has_first_delegate() && birthmark::is_true(self.dir())));
-        self.record(Ok(updates))?;
-        if founding.is_some() {
+        let is_first = !self.roster.has_had_office();
+        self.record(self.roster.sign_offices(&self.identity, entries))?;
+        if is_first && self.roster.awaits_first_voters() {
+            let option = |name, path: &Option<PathBuf>| path.as_ref().map(|it| format!(" --{name} {}", it.display()));
+            let ways_out = option("office", &self.args.office).into_iter().chain(option("out", &self.args.out));
             remark!(
-                "splitmesh: this folder knew no office, but may be a copy or a later key's, so it has not signed which relays \
-                 the network begins with. If the network has run before, `roster update` this folder from a running node. If \
-                 it never has, no mail moves until you run `splitmesh delegate first-voters --dir {dir} --from {dir}`. \
-                 Then `roster update` an office from this folder, and also any folder that it was copied from.",
+                "splitmesh: if this network has never run, no mail moves until you sign which relays it begins with. Once \
+                 this folder has every operator's, run `splitmesh delegate first-voters --dir {dir} --from {dir}{}`, and \
+                 give offices that roster. If it has run before, do not: `roster update` this folder from a running node.",
+                String::from_iter(ways_out),
                 dir = self.dir().display()
             );
-        }
-        if self.roster.has_had_office() {
-            birthmark::remove(self.dir())
-                .context("the change is signed and kept, but not passed on: run this again")?;
         }
         Ok(())
     }

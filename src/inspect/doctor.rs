@@ -69,7 +69,8 @@ fn examine(folder: &Folder) -> Result<Vec<Finding>> {
     }
     let key = folder.identity().context("cannot read the node's key")?.public();
     if !folder.roster_path().exists() {
-        let advice = format!("Once it is enrolled: splitmesh roster update --dir {} FILE", folder.path().display());
+        let advice =
+            format!("Once it is enrolled: splitmesh roster update --dir {} FILE --network ID", folder.path().display());
         return Ok(vec![Finding::bad("folder", "no_roster", "it has not been given a roster yet", advice)]);
     }
     let is_office = folder.token_path().exists() || folder.settings::<OfficeSettings>().is_ok();

@@ -201,9 +201,8 @@ fn the_root_undoes_what_a_thief_signed_with_the_delegates_key() {
     let review = agency.ok(&format!("{draft} --bring-back hq"));
     assert!(review.contains("COME INTO FORCE: hq\n") && review.contains("out of force: hq, planted\n"), "{review}");
     agency.ok("network sign net --dir root --yes");
-    for dir in ["delegate", "second"] {
-        agency.ok(&format!("roster update --dir {dir} net"));
-    }
+    agency.ok("roster update --dir delegate net");
+    agency.join("second", "net");
     agency.run("delegate revoke --dir delegate goma").fails_with("signs nothing");
     agency.run("delegate reissue --dir second --as-in good").fails_with("--stolen-since");
 
@@ -224,6 +223,7 @@ fn mistakes_are_refused_with_the_cause() {
     let mistakes = [
         ("roster update --dir hq foreign".into(), "two different networks"),
         ("roster update --dir root net --network 00".into(), "another network"),
+        ("roster update --dir root net".into(), "needs `--network ID`"),
         ("roster update --dir hq cut".into(), "cut short"),
         ("roster export --dir root copy".into(), "has no roster yet"),
         ("roster export --dir north net".into(), "holds updates that this folder lacks"),
@@ -373,9 +373,8 @@ fn a_new_operator_key_takes_in_what_the_old_one_signed_after_the_draft() {
     agency.ok("network sign net --dir root --yes");
     agency.ok("operator vacate --dir north north-0");
     agency.ok("roster update --dir hq north");
-    for dir in ["hq", "second"] {
-        agency.ok(&format!("roster update --dir {dir} net"));
-    }
+    agency.ok("roster update --dir hq net");
+    agency.join("second", "net");
     assert_eq!(agency.json("roster update --dir second hq")["new"], 1);
     agency.ok("operator reissue --dir second");
     agency.ok("roster update --dir hq second");

@@ -33,14 +33,14 @@ fn a_network_made_from_the_guide_carries_mail_and_takes_in_a_new_operator_and_of
     agency.ok(&format!("network add-operator net fifth --key {} --slots 2", agency.ok("key new --dir fifth")));
     agency.ok("network sign net --dir root --yes");
     assert_eq!(agency.json("roster update --dir hq net")["published"], true);
-    agency.ok("roster update --dir fifth net");
+    agency.join("fifth", "net");
     agency.ok(&format!("operator add --dir fifth --relay-dir fifth-0 --address {}", free_address()));
     let _relay = agency.start_relay("fifth-0");
     wait_for_links(&goma, 45);
 
     let key = agency.new_office("juba");
     agency.ok(&format!("delegate enrol --dir delegate juba --key {key} --office hq --out net"));
-    agency.ok("roster update --dir juba net");
+    agency.join("juba", "net");
     let (juba, _juba) = agency.start_office("juba", "juba");
     assert_delivers(&juba, &goma, 2);
     assert_delivers(&goma, &juba, 3);
@@ -84,7 +84,7 @@ fn a_revoked_office_is_cut_off_and_its_queued_mail_reaches_its_successor() {
 
     let key = agency.new_office("successor");
     agency.ok(&format!("delegate succeed --dir delegate goma --key {key} --office hq --out net"));
-    agency.ok("roster update --dir successor net");
+    agency.join("successor", "net");
     let (successor, _successor) = agency.start_office("successor", "goma");
     for (id, seed) in queued.iter().zip(2..) {
         hq.wait_for_state(id, "delivered");
@@ -107,7 +107,7 @@ fn mail_caught_on_its_way_to_a_seized_office_reaches_the_successor_or_fails_visi
 
     let key = agency.new_office("successor");
     agency.ok(&format!("delegate succeed --dir delegate goma --key {key} --office hq --out net"));
-    agency.ok("roster update --dir successor net");
+    agency.join("successor", "net");
     let (successor, _successor) = agency.start_office("successor", "goma");
     assert_delivers(&hq, &successor, 2);
 
@@ -154,7 +154,7 @@ fn a_running_network_follows_the_roots_decisions() {
     agency.ok("network sign net --dir heir --yes");
     agency.ok("roster update --dir hq net");
     assert_delivers(&hq, &goma, 1);
-    agency.ok("roster update --dir second net");
+    agency.join("second", "net");
     agency.ok("delegate reissue --dir second --adopt late --office hq --out net");
     assert_eq!(agency.roster("net")["offices"][2]["name"], "late");
 

@@ -154,7 +154,7 @@ fn doctor_finds_a_key_that_is_exposed_or_not_enrolled_and_an_office_with_too_few
     let agency = Agency::enrolled(2, 1, 1);
     let _relays = start_relays_and_wait(&agency, 2);
     agency.new_office("stranger");
-    agency.ok("roster update --dir stranger net");
+    agency.join("stranger", "net");
     assert_eq!(diagnose(&agency.path("stranger")), ["not_running", "not_enrolled"]);
     fs::set_permissions(agency.path("stranger/identity.key"), fs::Permissions::from_mode(0o640)).unwrap();
     assert_eq!(diagnose(&agency.path("stranger"))[0], "exposed_secret");

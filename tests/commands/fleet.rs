@@ -19,7 +19,7 @@ fn an_observer_sees_each_offices_health_and_remembers_one_that_has_gone_silent()
     // With one link it has no safe plan, and is the office that an observer most needs to hear from.
     let key = agency.new_office("thin");
     agency.ok(&format!("delegate enrol --dir delegate thin --key {key} --out net"));
-    agency.ok("roster update --dir thin net");
+    agency.join("thin", "net");
     agency.write("thin/settings.toml", format!("api = \"{}\"\nlinks = 1", free_address()));
     agency.ok(&format!("delegate enrol --dir delegate absent --key {}", agency.new_office("absent")));
     let [(hq, mut hq_process), (goma, goma_process), _thin] =

@@ -182,6 +182,13 @@ impl Folder {
     }
 
     pub fn roster(&self) -> Result<Roster> {
+        let (dir, path) = (self.path.display(), self.roster_path());
+        ensure!(
+            path.try_exists().unwrap_or(true),
+            "{dir} has no roster yet: there is no file {}. Once its key is enrolled, run `splitmesh roster update --dir {dir} \
+             FILE --network ID` with the agency's roster",
+            path.display()
+        );
         Ok(self.roster_file()?.load()?)
     }
 

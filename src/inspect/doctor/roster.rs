@@ -119,7 +119,8 @@ pub fn standing(roster: &Roster, standing: anyhow::Result<RelayStanding>) -> Fin
             Finding::bad("quorum", "refused", detail, advice)
         }
         Ok(RelayStanding { voters_settled: false, .. }) if roster.awaits_first_voters() => {
-            let detail = "its network comes from an earlier version, and no first voters have reached it, so mail may be waiting";
+            let detail =
+                "the delegate has never stated which relays vote, or that has not reached it, so mail may be waiting";
             Finding::bad("quorum", "no_quorum", detail, STATE_VOTERS)
         }
         Ok(RelayStanding { rules_confirmed: false, .. }) => {

@@ -37,7 +37,7 @@ def test():
             + (f"--key-file {STICK}" if CONTROL else "--credential /run/secret")
         )
         machine.sh(f"rm /run/secret; splitmesh delegate enrol --dir delegate Goma --key {key} --out tallbridge.roster")
-        machine.sh(f"SPLITMESH_KEY_FILE={STICK} splitmesh roster update --dir {OFFICE} tallbridge.roster")
+        machine.sh(f"SPLITMESH_KEY_FILE={STICK} " + machine.first_roster(OFFICE, "tallbridge.roster"))
         machine.sh(f"systemctl enable --now {UNIT}")
         need(machine.serves(), "the office did not start")
         findings = json.loads(machine.sh(f"SPLITMESH_KEY_FILE={STICK} splitmesh doctor --json --dir {OFFICE}").out)[

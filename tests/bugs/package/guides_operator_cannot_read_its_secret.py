@@ -20,7 +20,7 @@ def test():
         machine.sh(f"splitmesh network create net.roster --name T --root {root} --delegate {delegate}")
         machine.sh(f"splitmesh network add-operator net.roster north --key {key} --slots 6")
         machine.sh("splitmesh network sign net.roster --dir root --yes")
-        machine.sh(f"splitmesh roster update --dir {FOLDER} net.roster")
+        machine.sh(machine.first_roster(FOLDER, "net.roster"))
         if CONTROL:
             machine.sh("chown splitmesh-operator /media/stick/secret")
         for line in re.findall(r"^sudo (.*splitmesh-operator.*)", (REPO / "docs/deployment.md").read_text(), re.M):

@@ -1,4 +1,3 @@
-# Expected to fail: the original folder has founded a second quorum
 """The delegate's folder is copied to the machine that uses it, and the original is kept as the backup. The copy founds
 the network. Later the original enrols an office with relays that have replaced the network's. They must have no quorum.
 
@@ -19,7 +18,6 @@ def test():
     else:
         shutil.copytree(shutil.move("delegate", "backup"), "delegate")
     net.enrol("HQ")
-    net.cli("delegate", "first-voters", "--dir", "delegate", "--from", "delegate")
     net.run("HQ")
     for operator, relays in net.relays.items():
         for slot in range(3):

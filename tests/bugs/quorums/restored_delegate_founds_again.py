@@ -1,14 +1,14 @@
 """The delegate's folder is put back to before its first enrolment, and enrols an office with relays that have replaced
 the network's. They must have no quorum. If the network has truly never run, the command that it prints must begin it.
 
---control: the folder is the original, so no command is needed.
+--control: the folder is the original, and the command is run at once.
 """
 
-import re
 import shutil
 import subprocess
 
 from rig.deployment import Deployment
+from rig.first_voters import printed_step
 from rig.verdict import CONTROL, run, until, within
 
 
@@ -34,7 +34,7 @@ def test():
     if not CONTROL:
         if within(lambda: net.status("Goma").get("rules_confirmed"), 10, 0.5):
             return "a restored delegate has founded a second quorum"
-        net.cli(*re.search("`splitmesh (delegate first-voters.*?)`", said)[1].split())
+        net.cli(*printed_step(said))
         net.cli("roster", "update", "--dir", "Goma", "delegate", timeout=200)
     if not within(lambda: net.status("Goma").get("rules_confirmed"), 60, 0.5):
         return "the network does not begin"

@@ -7,6 +7,7 @@ import signal
 from pathlib import Path
 from urllib.parse import urlencode
 
+from .first_voters import printed_step
 from .node import configure
 from .office import is_mailbox_sound, request
 from .program import PROGRAM, cli, spawn
@@ -18,11 +19,17 @@ class Deployment:
         self.processes, self.port, self.relays = {}, 7400, {}
         # By folder, a command such as `nsenter` under which all its commands run.
         self.prefix = {}
+        self.has_begun = False
 
     def cli(self, *args, must=True, **options):
+        """The network's first enrolment is followed by the step that it prints."""
         prefix = next((self.prefix[arg] for arg in args if arg in self.prefix), [])
         done = cli(*args, prefix=prefix, **options)
         need(not must or done.returncode == 0, f"{args} exited {done.returncode}: {done.out} {done.err}")
+        if args[:2] in (("delegate", "enrol"), ("delegate", "import")) and done.returncode == 0 and not self.has_begun:
+            self.has_begun = True
+            if step := printed_step(done.err):
+                self.cli(*step, **options)
         return done
 
     def json(self, *args):

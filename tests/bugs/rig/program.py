@@ -1,5 +1,6 @@
 """The program under test, and the earlier releases."""
 
+import json
 import os
 import subprocess
 from contextlib import suppress
@@ -17,8 +18,11 @@ def release(version):
     return str(Path(os.environ["SPLITMESH_RELEASES"], version, "splitmesh"))
 
 
-def cli(*args, given=b"", program=PROGRAM, prefix=(), timeout=120, show=False, **env):
-    """The result also has its output as text, in `out` and `err`."""
+def cli(*args, given=b"", program=PROGRAM, prefix=(), timeout=120, show=False, names_network=True, **env):
+    """The result also has its output as text, in `out` and `err`. A folder's first roster gets its `--network`."""
+    if names_network and program == PROGRAM and is_first_roster(args):
+        shown = cli("roster", "show", args[4], "--json", **env)
+        args += ("--network", json.loads(shown.out)["network"]) if shown.returncode == 0 else ()
     command = [*prefix, program, *map(str, args)]
     done = subprocess.run(command, input=given, capture_output=True, timeout=timeout, env=os.environ | env)
     done.out, done.err = (output.decode(errors="replace").strip() for output in (done.stdout, done.stderr))
@@ -26,6 +30,12 @@ def cli(*args, given=b"", program=PROGRAM, prefix=(), timeout=120, show=False, *
         output = " | ".join(done.out.splitlines() + done.err.splitlines())
         say("$ splitmesh", *(str(arg)[:20] for arg in args), f"-> exit {done.returncode}:", output)
     return done
+
+
+def is_first_roster(args):
+    return (
+        args[:3] == ("roster", "update", "--dir") and "--network" not in args and not Path(args[3], "roster").exists()
+    )
 
 
 def must(*args, **options):

@@ -26,7 +26,7 @@ impl Agency {
         }
         agency.ok("network sign net --dir root --yes");
         for signer in OPERATORS.iter().chain(&["delegate"]) {
-            agency.ok(&format!("roster update --dir {signer} net"));
+            agency.join(signer, "net");
         }
         agency
     }
@@ -45,9 +45,17 @@ impl Agency {
             let key = agency.new_office(name);
             agency.ok(&format!("delegate enrol --dir delegate {name} --key {key} --out net"));
         }
-        agency.ok("roster update --dir hq net");
-        agency.ok("roster update --dir goma net");
+        agency.ok("delegate first-voters --dir delegate --from delegate --out net");
+        agency.join("hq", "net");
+        agency.join("goma", "net");
         agency
+    }
+
+    /// Gives a folder its first roster.
+    #[track_caller]
+    pub fn join(&self, dir: &str, source: &str) {
+        let network = &self.roster(source)["network"];
+        self.ok(&format!("roster update --dir {dir} {source} --network {}", network.as_str().unwrap()));
     }
 
     /// Returns its public key.

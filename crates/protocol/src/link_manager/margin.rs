@@ -132,7 +132,7 @@ impl LinkManager {
 
     fn why_no_voters(&self) -> Option<String> {
         let why =
-            || format!("the network comes from an earlier version, and its relays know no voters. {STATE_VOTERS}");
+            || format!("the delegate has never stated which relays vote, or that has not reached them. {STATE_VOTERS}");
         self.links.witnesses().await_first_voters(self.roster()).then(why)
     }
 

@@ -1,8 +1,8 @@
 //! The delegate's word on who votes: at a network's beginning, at its upgrade from 0.5, or once the relays which are out
 //! of reach are stopped for good. No node can tell any of these from a split.
 //!
-//! Only the last is a person's word on what runs. The first two rest on what the delegate's folder shows, which may be
-//! stale. So a node takes a first statement only if it has had no other, and believes no node that took another.
+//! The first two rest on what the delegate's folder shows, which may be stale. So a node takes a first statement only if
+//! it has had no other, and believes no node that took another.
 
 use super::electorate::{Outline, Voters};
 use crate::keys::identity::Statement;
@@ -120,7 +120,7 @@ impl Roster {
         Update::new(Kind::Attestation(Signed::new(delegate, self.network, body)))
     }
 
-    /// Whether an earlier version began the network, and nothing shows that it has had voters since.
+    /// Whether the network has an office, and nothing shows that it has ever had voters.
     pub fn awaits_first_voters(&self) -> bool {
         // A rotation by 0.6 erased the attestation, but left a pin that names no seal.
         let mut pins = self.charters.iter().flat_map(|it| &it.charter.terms.pins);
@@ -128,10 +128,6 @@ impl Roster {
             && pins.all(|pin| pin.sealed_before > 0)
             && self.has_had_office()
             && self.acting_terms().next().is_none()
-    }
-
-    pub fn has_first_delegate(&self) -> bool {
-        self.charters.iter().all(|it| it.charter.delegate.epoch == self.charter().delegate.epoch)
     }
 
     pub fn has_had_office(&self) -> bool {

@@ -88,6 +88,12 @@ impl Roster {
         before.listed_bans().any(|ban| !listed.contains(&ban)) || !before.banned().is_subset(&self.banned())
     }
 
+    /// This roster as it would be with that update, if it is a newer list of bans.
+    pub fn with_bans_of(&self, update: &Update) -> Option<Self> {
+        let mut after = matches!(update.kind, Kind::Bans(_)).then(|| self.clone())?;
+        matches!(after.apply(update), Ok(Applied::New)).then_some(after)
+    }
+
     /// The latest list, unless its key has no more say.
     pub(crate) fn bans(&self) -> Option<&SignedBans> {
         self.bans.as_ref().filter(|signed| self.may_ban(signed.body.epoch))

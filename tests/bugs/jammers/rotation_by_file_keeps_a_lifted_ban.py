@@ -1,4 +1,3 @@
-# Expected to fail: Goma bans ['north-0'], and HQ ['south-0']
 """While a rotation's draft is with the root, a relay is banned and an office goes off. That ban is lifted and another
 is published. The office is handed the root's file, and comes back before `take-over`.
 

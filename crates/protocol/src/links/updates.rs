@@ -116,8 +116,14 @@ impl Links {
         }
     }
 
+    /// A quorum overlaps the one that published a ban, in an honest relay. That one took no list that lifts the ban once
+    /// it knew that the key was retired, so a list that a quorum holds is from before.
+    fn has_bans_of_a_quorum(&self, update: &Update) -> bool {
+        self.roster.with_bans_of(update).is_some_and(|after| self.witnesses.does_quorum_show(&after))
+    }
+
     pub fn apply(&mut self, now: Time, update: &Update, from: Option<LinkId>) -> Result<Applied, Error> {
-        if self.roster.would_lose_by(update) {
+        if self.roster.would_lose_by(update) && !self.has_bans_of_a_quorum(update) {
             return Ok(Applied::Known);
         }
         self.reopen_if_blocked(now, update);

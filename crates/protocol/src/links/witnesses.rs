@@ -401,6 +401,11 @@ impl Witnesses {
             && quorum.is_met_by(voters().map(|(slot, it)| (slot.operator, it.lead_showing)))
     }
 
+    /// For a roster with the same relays as this node's.
+    pub(super) fn does_quorum_show(&self, roster: &Roster) -> bool {
+        self.is_shown_by(&self.quorum, roster, |_| true)
+    }
+
     fn count_publication(&mut self, roster: &Roster) {
         let is_shown = |counts| self.is_shown_by(&self.quorum, roster, counts);
         // A whole quorum must have seen the rules at the anchor. One of those then tells it, if it starts on an old disk.

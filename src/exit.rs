@@ -8,6 +8,7 @@ pub const NO_SAFE_PLAN: u8 = 2;
 pub const OFFICE_UNREACHABLE: u8 = 3;
 pub const MESSAGE_FAILED: u8 = 4;
 pub const NOTHING_YET: u8 = 5;
+pub const CANNOT_TELL: u8 = 5;
 /// What a shell reports for a program that SIGPIPE ended.
 const BROKEN_PIPE: u8 = 141;
 
@@ -18,7 +19,7 @@ Exit codes:
   2  wrong usage, or `plan` found no safe plan
   3  the office is not running or cannot answer now: try again
   4  the message failed
-  5  nothing yet: the inbox is empty, or the wait timed out";
+  5  nothing yet: the inbox is empty, or the wait timed out; or an audit cannot tell";
 
 /// Tells the user of an error, and picks its code.
 pub fn report(error: &anyhow::Error) -> ExitCode {

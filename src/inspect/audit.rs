@@ -2,6 +2,7 @@
 
 mod check;
 mod comparison;
+mod doubt;
 mod export;
 mod format;
 mod report;
@@ -32,7 +33,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
     },
-    /// Check exports' signatures, and that no ledger lets any coalition see past its cap; exit 1 if either fails
+    /// Check exports' signatures, and that no ledger lets any coalition see past its cap; exit 1 if either fails, and 5 if it cannot tell
     Check {
         /// What `audit export` wrote, or folders of such files
         #[arg(required = true)]

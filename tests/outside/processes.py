@@ -99,15 +99,13 @@ class Node:
 
     def check_ledgers(self, office: "Office", export: Path, was_rolled_back: bool) -> dict[str, int]:
         self.run("audit", "export", "--dir", self.folder, "--out", export)
-        # The run knows which offices it has restarted, and which disks it has put back.
-        is_excused = any(member.was_restarted for member in office.members) and not was_rolled_back
-        waiver = [f"--allow-unwitnessed={office.name}"] if is_excused else []
-        result = self.attempt("audit", "check", export, "--roster", self.home / "roster", "--json", *waiver)
+        result = self.attempt("audit", "check", export, "--roster", self.home / "roster", "--json")
         report = json.loads(result.stdout)
-        # That error comes only of an export that is whole and signed.
-        error = report["exports"][0]["error"] or ""
-        has_lost_ledgers = any(it in error for it in ("every ledger only from", "ledgers it lacks", "a rollback that"))
-        if report["breaches"] or (result.returncode and not (has_lost_ledgers and was_rolled_back)):
+        # The run knows which offices it has restarted, and which disks it has put back.
+        was_restarted = any(member.was_restarted for member in office.members)
+        excused = {"incomplete", "unwitnessed"} if was_rolled_back else {"unwitnessed"} if was_restarted else set()
+        causes = {doubt["cause"] for doubt in report["exports"][0]["doubts"]}
+        if report["breaches"] or result.returncode != (5 if causes else 0) or not causes <= excused:
             raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
         return {it: report["exports"][0].get(it, 0) for it in ("ledgers", "rescues")}
 

@@ -300,6 +300,8 @@ pub struct AuditRescue {
 pub struct AuditCoverage {
     /// The office has the ledger of all that it keyed since this Unix time. `None` until it has reached its relays.
     pub whole_from: Option<u64>,
+    /// It has let no ledger expire since this Unix time. `None` until it has reached its relays, and before version 0.8.
+    pub kept_from: Option<u64>,
     /// It may lack ledgers that it would not yet have forgotten, as its store or key was replaced or restored.
     pub lost_ledgers: bool,
     /// The Unix time of its last start that its relays could not bear out. A rollback may have lost ledgers before it.

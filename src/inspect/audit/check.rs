@@ -1,6 +1,7 @@
 //! Checks one export, with no office and no network.
 
 use super::comparison::Marks;
+use super::doubt::Doubt;
 use super::format::{Day, FORMAT, Footer, Header, Mark, Period, less_gap};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
@@ -30,6 +31,9 @@ pub struct Checked {
     pub signature: Signature,
     #[serde(skip)]
     pub breaches: Vec<Breach>,
+    /// One for each ledger that its office could not read.
+    #[serde(skip)]
+    pub damaged: Vec<Doubt>,
     #[serde(skip)]
     pub marks: Marks,
 }
@@ -68,6 +72,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
     // Version 0.6 took `made_on` from the machine's clock.
     let (mut coverage, made_on) = (header.coverage, header.as_of.as_ref().map(Day::of).or(header.made_on));
     let mut marks = Marks::new(header.office, header.as_of);
+    let mut damaged = Vec::new();
     hasher.update(&first);
     let footer: Footer = loop {
         let line = next_line()?;
@@ -88,6 +93,10 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         ledgers += 1;
         let entry: AuditEntry = serde_json::from_slice(&line).with_context(|| format!("line {}", ledgers + 1))?;
         rescues += entry.rescues.len() as u64;
+        if entry.ledger.is_none() || entry.shape.is_none() {
+            let days = Period { from: Some(Day::at(entry.accepted_at)), until: entry.keyed_by.map(Day::at) };
+            damaged.push(Doubt::of_damaged(&entry.id, days));
+        }
         breaches.extend(judge(entry, header.office, roster));
     };
     ensure!(footer.ledgers == ledgers, "it should hold {} ledgers, and holds {ledgers}", footer.ledgers);
@@ -107,6 +116,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         rescues,
         signature,
         breaches,
+        damaged,
         marks,
     })
 }
@@ -127,8 +137,8 @@ fn judge(entry: AuditEntry, exporter: Option<OfficeId>, roster: &Roster) -> Vec<
         Err(reason) => return vec![Breach { id: entry.id, reason: reason.to_string() }],
     };
     let rescues = entry.rescues.into_iter().map(|rescue| Some((rescue.ledger, rescue.shape)));
-    let breach = |(rescue, sharing)| {
-        let reason = judge_sharing(sharing, roster).err()?.to_string();
+    let breach = |(rescue, sharing): (usize, Option<_>)| {
+        let reason = judge_sharing(sharing?, roster).err()?.to_string();
         Some(Breach { id: id.name_of_rescue(rescue), reason })
     };
     [entry.ledger.zip(entry.shape)].into_iter().chain(rescues).enumerate().filter_map(breach).collect()
@@ -142,8 +152,7 @@ fn judge_id(id: &str, exporter: Option<OfficeId>, roster: &Roster) -> Result<Mes
     Ok(id)
 }
 
-fn judge_sharing(sharing: Option<(Ledger, Shape)>, roster: &Roster) -> Result<()> {
-    let (ledger, shape) = sharing.context("the office's copy is damaged, so it proves nothing")?;
+fn judge_sharing((ledger, shape): (Ledger, Shape), roster: &Roster) -> Result<()> {
     let fits = (shape.n, shape.z, shape.k) == (ledger.n(), ledger.z(), ledger.k());
     ensure!(fits, "the message was shared with another n, z or k than its ledger's");
     ledger.check(roster.rules())?;

@@ -80,13 +80,13 @@ impl Arrivals {
         Self(by_sender)
     }
 
-    /// Why this export must lack ledgers of the period, if it must. Its office claims none from before `whole_from`.
-    pub fn gap(&self, sender: &Marks, whole_from: u64, period: Period, roster: &Roster) -> Option<String> {
+    /// Why this export must lack ledgers of the period, if it must. Its office has let those from before `kept_from` expire.
+    pub fn gap(&self, sender: &Marks, kept_from: u64, period: Period, roster: &Roster) -> Option<String> {
         let as_of = sender.as_of.as_ref()?;
         let is_owed = |Arrival { id, at_ms }: &&Arrival| {
             // The present start has lost nothing. Two offices' times are too rough to say which of its mail left after the export.
             format!("{:016x}", id.incarnation.0) != as_of.start
-                && (whole_from.saturating_mul(1000)..as_of.at_ms).contains(at_ms)
+                && (kept_from.saturating_mul(1000)..as_of.at_ms).contains(at_ms)
                 && period.has_begun_by(at_ms / 1000)
                 && !sender.lost.iter().any(|lost| lost.contains(&(at_ms / 1000)))
         };

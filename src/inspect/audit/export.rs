@@ -1,6 +1,7 @@
 //! Writes a running office's ledgers, and signs them with its key.
 
 use super::comparison::LastKeyed;
+use super::doubt::Doubt;
 use super::format::{Day, FORMAT, Footer, Header, Loss, Mark, Period, less_gap};
 use crate::client::Client;
 use anyhow::{Context, Result, ensure};
@@ -70,9 +71,12 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
     for arrival in received.into_iter().filter(|arrival| period.has_begun_by(arrival.at_ms / 1000)) {
         lines.write(&Mark::Received(arrival))?;
     }
-    match period.gap(coverage).or_else(|| period.why_early(made_on)) {
-        Some(gap) => remark!("splitmesh: this export will not pass an audit: {gap}"),
-        None => ensure!(period.gap(read_coverage()?).is_none(), "the office forgot ledgers of the period meanwhile"),
+    match Doubt::if_incomplete(period, coverage).or_else(|| Doubt::if_unfinished(period, made_on)) {
+        Some(doubt) => remark!("splitmesh: this export will not pass an audit: {}", doubt.reason),
+        None => {
+            let is_still_whole = Doubt::if_incomplete(period, read_coverage()?).is_none();
+            ensure!(is_still_whole, "the office forgot ledgers of the period meanwhile");
+        }
     }
     let signature = identity.sign_export(network, lines.hasher.finalize().into());
     lines.write(&Footer { ledgers, signature: Some(hex::encode(signature)) })?;

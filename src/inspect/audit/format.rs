@@ -95,36 +95,6 @@ impl Period {
         loss.lost_from.is_some_and(|from| !Self { from: None, ..self }.holds(from))
     }
 
-    /// Why an office with this coverage may lack ledgers of the period, if it may. With no first day, it
-    /// reaches as far back as the office keeps ledgers.
-    pub fn gap(self, coverage: AuditCoverage) -> Option<String> {
-        let from = self.from.or(coverage.lost_ledgers.then_some(Day(0)))?;
-        match coverage.whole_from {
-            None => Some("its office could not tell which ledgers it lacks; export it again once it is online".into()),
-            Some(whole_from) if whole_from > from.0 * DAY_S => Some(format!(
-                "its office has every ledger only from {}, as it forgot or lost earlier ones, or its store or key was replaced \
-                 or restored; export it with that --from, and use an export from before for the days until then",
-                Day(whole_from.div_ceil(DAY_S))
-            )),
-            Some(_) => None,
-        }
-    }
-
-    pub fn why_early(self, made_on: Day) -> Option<String> {
-        let last = self.until.filter(|last| made_on <= *last)?;
-        Some(format!("it was made before its office had heard that {last} was over; export it again after that"))
-    }
-
-    /// Why nobody can tell whether a rollback has taken ledgers of the period, if that is so.
-    pub fn doubt(self, coverage: AuditCoverage, office: &str) -> Option<String> {
-        let at = coverage.unwitnessed_at.filter(|at| self.has_begun_by(*at))?;
-        Some(format!(
-            "its office started on {} after a crash or days off, and its relays could not rule out a rollback that lost \
-             ledgers. If you know that its disk was not put back, check it with --allow-unwitnessed={office:?}",
-            Day(at / DAY_S)
-        ))
-    }
-
     /// With no first day asked for, that from which the office has every ledger.
     pub fn as_covered(self, coverage: Option<AuditCoverage>) -> String {
         match (self.from, coverage.map(|coverage| coverage.whole_from)) {
@@ -144,7 +114,7 @@ impl Period {
     }
 
     fn holds(self, unix_s: u64) -> bool {
-        let day = Day(unix_s / DAY_S);
+        let day = Day::at(unix_s);
         self.from.is_none_or(|from| from <= day) && self.until.is_none_or(|until| day <= until)
     }
 }
@@ -169,6 +139,10 @@ impl Day {
     /// The earliest that it can have been.
     pub fn of(moment: &AuditMoment) -> Self {
         Self(moment.not_before_ms.unwrap_or(moment.at_ms) / 1000 / DAY_S)
+    }
+
+    pub fn at(unix_s: u64) -> Self {
+        Self(unix_s / DAY_S)
     }
 
     pub fn after(unix_s: u64) -> Self {

@@ -2,7 +2,9 @@
 
 use super::check::{Breach, Checked, Signature, check};
 use super::comparison::Arrivals;
+use super::doubt::Doubt;
 use super::format::Period;
+use crate::exit;
 use crate::output::{self, count, plain, say, some_of};
 use crate::parallel;
 use anyhow::{Context, Result, ensure};
@@ -24,17 +26,26 @@ pub struct Options {
     // It is off, since anyone can alter those. Give it for old exports that were kept safe: journal/house.md.
     #[arg(long)]
     allow_unsigned: bool,
-    /// Pass this office's export though its relays could not rule out a rollback, as after a crash or days off. Give it once for each. The name can be left out if only one office needs it
-    // It is off, since a rollback hides ledgers. Give it if no disk was put back: journal/unwitnessed.md.
-    #[arg(long, value_name = "OFFICE", num_args = 0..=1, require_equals = true)]
-    allow_unwitnessed: Option<Vec<String>>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
 }
 
+/// From the best to the worst.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    #[default]
+    Passes,
+    /// Nothing is wrong with the ledgers that are there, but some may be missing.
+    CannotTell,
+    /// There is evidence: a breach, a file that is not the export asked for, or a recipient's word.
+    Fails,
+}
+
 #[derive(Default, Serialize)]
 struct Report {
+    verdict: Verdict,
     network: String,
     ledgers: u64,
     breaches: Vec<Breach>,
@@ -48,10 +59,10 @@ struct Export {
     file: String,
     #[serde(flatten)]
     checked: Option<Checked>,
+    verdict: Verdict,
     /// Why it does not count.
     error: Option<String>,
-    /// Only the auditor's word rules out a rollback.
-    waived: bool,
+    doubts: Vec<Doubt>,
 }
 
 /// What the exports must cover if no period is given.
@@ -64,8 +75,6 @@ pub enum Periods {
 
 /// Each source is an export, or a folder of them.
 pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Periods) -> Result<ExitCode> {
-    let named = options.allow_unwitnessed.iter().flatten().map(|name| roster.find_office(name));
-    let mut waived = named.collect::<Result<BTreeSet<_>, _>>()?;
     let files = files_in(sources)?;
     let mut report = Report { network: roster.network().to_string(), ..Report::default() };
     let threads = std::thread::available_parallelism()?.get();
@@ -74,35 +83,32 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Per
         Periods::Same if options.period == Period::default() => commonest_period(all.iter().flatten()),
         _ => options.period,
     };
-    let in_doubt = BTreeSet::from_iter(all.iter().flatten().filter_map(|it| doubt(it, period).and(it.marks.office)));
-    // With more, one office's known crash would hide another's rollback.
-    if options.allow_unwitnessed.as_ref().is_some_and(Vec::is_empty) && in_doubt.len() == 1 {
-        waived = in_doubt;
-    }
     let signed = all.iter().flatten().filter(|checked| checked.signature == Signature::Good);
     let arrivals = Arrivals::in_exports(signed.map(|checked| &checked.marks));
-    for (file, mut checked) in files.iter().zip(all) {
-        let is_waived = checked.as_ref().is_ok_and(|it| {
-            it.marks.office.is_some_and(|office| waived.contains(&office)) && doubt(it, period).is_some()
-        });
-        let error = match &mut checked {
-            Err(error) => Some(format!("{error:#}")),
+    for (file, checked) in files.iter().zip(all) {
+        let (fault, doubts, mut checked) = match checked {
+            Err(error) => (Some(format!("{error:#}")), Vec::new(), None),
             Ok(checked) => {
-                report.ledgers += checked.ledgers;
-                report.breaches.append(&mut checked.breaches);
                 let fault = signature_fault(checked.signature, options).map(str::to_owned);
-                fault.or_else(|| period_fault(checked, period, &arrivals, roster, is_waived))
+                let fault = fault.or_else(|| period_fault(&checked, period, &arrivals, roster));
+                let doubts = if fault.is_none() { doubts(&checked, period) } else { Vec::new() };
+                (fault, doubts, Some(checked))
             }
         };
-        if let Some(error) = &error {
-            remark!("splitmesh: {}", plain(&format!("{} does not pass: {error}", file.display())));
+        if let Some(fault) = &fault {
+            remark!("splitmesh: {}", plain(&format!("{} does not pass: {fault}", file.display())));
         }
-        report.exports.push(Export {
-            file: file.display().to_string(),
-            checked: checked.ok(),
-            error,
-            waived: is_waived,
-        });
+        let mut breaches = checked.as_mut().map(|it| std::mem::take(&mut it.breaches)).unwrap_or_default();
+        let verdict = match () {
+            _ if fault.is_some() || !breaches.is_empty() => Verdict::Fails,
+            _ if doubts.is_empty() => Verdict::Passes,
+            _ => Verdict::CannotTell,
+        };
+        report.verdict = report.verdict.max(verdict);
+        report.ledgers += checked.as_ref().map_or(0, |it| it.ledgers);
+        report.breaches.append(&mut breaches);
+        let error = fault.or_else(|| doubts.first().map(|doubt| doubt.reason.clone()));
+        report.exports.push(Export { file: file.display().to_string(), checked, verdict, error, doubts });
     }
     let checked = report.exports.iter().filter(|export| export.error.is_none()).flat_map(|export| &export.checked);
     let signed = checked.filter(|checked| checked.signature == Signature::Good);
@@ -111,8 +117,11 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Per
     report.missing = silent.map(|(_, office)| office.name.clone()).collect();
 
     if options.json { output::json(&report) } else { show(&report, roster) }?;
-    let passes = report.breaches.is_empty() && report.exports.iter().all(|export| export.error.is_none());
-    Ok(if passes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(match report.verdict {
+        Verdict::Passes => ExitCode::SUCCESS,
+        Verdict::CannotTell => exit::CANNOT_TELL.into(),
+        Verdict::Fails => ExitCode::FAILURE,
+    })
 }
 
 fn files_in(sources: &[PathBuf]) -> Result<Vec<PathBuf>> {
@@ -138,35 +147,25 @@ fn commonest_period<'a>(exports: impl Iterator<Item = &'a Checked>) -> Period {
 }
 
 fn claimed(export: &Checked, wanted: Period) -> Period {
-    Period { from: wanted.from.or(export.period.from), ..wanted }
+    Period { from: wanted.from.or(export.period.from), until: wanted.until.or(export.period.until) }
 }
 
-fn doubt(export: &Checked, wanted: Period) -> Option<String> {
-    claimed(export, wanted).doubt(export.coverage?, export.office.as_deref().unwrap_or("OFFICE"))
-}
-
-fn period_fault(
-    export: &Checked,
-    wanted: Period,
-    arrivals: &Arrivals,
-    roster: &Roster,
-    is_waived: bool,
-) -> Option<String> {
+fn period_fault(export: &Checked, wanted: Period, arrivals: &Arrivals, roster: &Roster) -> Option<String> {
     if !export.period.covers(wanted) {
         return Some(format!("it covers {}, and the audit {wanted}", export.period));
     }
-    let claimed = claimed(export, wanted);
-    if let Some(gap) = export.coverage.and_then(|coverage| claimed.gap(coverage)) {
-        return Some(gap);
-    }
-    let whole_from = export.coverage.and_then(|coverage| coverage.whole_from);
-    if let Some(gap) = arrivals.gap(&export.marks, whole_from.unwrap_or(0), claimed, roster) {
-        return Some(gap);
-    }
-    if let Some(doubt) = doubt(export, wanted).filter(|_| !is_waived) {
-        return Some(doubt);
-    }
-    Period { until: wanted.until.or(export.period.until), ..claimed }.why_early(export.made_on?)
+    let kept_from = export.coverage.and_then(|coverage| coverage.kept_from.or(coverage.whole_from));
+    arrivals.gap(&export.marks, kept_from.unwrap_or(0), claimed(export, wanted), roster)
+}
+
+fn doubts(export: &Checked, wanted: Period) -> Vec<Doubt> {
+    let period = claimed(export, wanted);
+    let of_days = [
+        export.coverage.and_then(|coverage| Doubt::if_incomplete(period, coverage)),
+        export.coverage.and_then(|coverage| Doubt::if_unwitnessed(period, coverage)),
+        export.made_on.and_then(|made_on| Doubt::if_unfinished(period, made_on)),
+    ];
+    of_days.into_iter().flatten().chain(export.damaged.iter().cloned()).collect()
 }
 
 fn signature_fault(signature: Signature, options: &Options) -> Option<&'static str> {
@@ -198,20 +197,28 @@ fn show(report: &Report, roster: &Roster) -> Result<()> {
     for breach in &report.breaches {
         say!("BREACH {}: {}", plain(&breach.id), breach.reason);
     }
-    let waived = report.exports.iter().filter(|export| export.waived && export.error.is_none());
-    for office in BTreeSet::from_iter(waived.filter_map(|export| export.checked.as_ref()?.office.as_ref())) {
-        say!("{} passes only on your word that its disk was not put back.", plain(office));
+    for export in &report.exports {
+        let office = export.checked.as_ref().and_then(|it| it.office.as_ref()).unwrap_or(&export.file);
+        for Doubt { days, reason, .. } in &export.doubts {
+            say!("CANNOT TELL {}", plain(&format!("{office}, {days}: {reason}")));
+        }
     }
     if !report.missing.is_empty() {
-        say!("No signed export from {}: {}.", count(report.missing.len(), "office"), plain(&some_of(&report.missing)));
+        let (offices, names) = (count(report.missing.len(), "office"), plain(&some_of(&report.missing)));
+        say!("No signed export that passes from {offices}: {names}.");
     }
-    let failed = report.exports.iter().filter(|export| export.error.is_some()).count();
+    let with = |verdict| report.exports.iter().filter(|export| export.verdict == verdict).count();
+    let sentence = |verdict, words| match with(verdict) {
+        0 => String::new(),
+        exports => format!(" {} {words}.", count(exports, "export")),
+    };
     say!(
-        "{} checked against one operator and {} more relays: {} in breach.{}",
+        "{} checked against one operator and {} more relays: {} in breach.{}{}",
         count(report.ledgers, "ledger"),
         roster.rules().policy.coalition_relays(),
         report.breaches.len(),
-        if failed > 0 { format!(" {} did not pass.", count(failed, "export")) } else { String::new() }
+        sentence(Verdict::Fails, "did not pass"),
+        sentence(Verdict::CannotTell, "may lack ledgers, so the audit cannot tell")
     );
     Ok(())
 }

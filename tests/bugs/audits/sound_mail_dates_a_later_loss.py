@@ -6,6 +6,6 @@ from rig.verdict import run
 
 run(
     lambda: wrong_verdict(
-        lambda office: change_database(office, "UPDATE history SET row = zeroblob(99) WHERE span = 1")
+        lambda office: change_database(office, "UPDATE history SET row = zeroblob(99) WHERE span = 1"), is_dated=True
     )
 )

@@ -6,9 +6,9 @@ the history: no repeat may be delivered again, and no audit may pass.
 
 import time
 
+from rig.audit import audit, causes
 from rig.disks import bad_sector, lose_parity, root_page, zero_database
 from rig.network import Network
-from rig.program import cli
 from rig.verdict import CONTROL, need, run, until
 
 
@@ -48,9 +48,9 @@ def test():
         return "sent messages are unknown"
     need(a.cli("audit export", "--out", "audit").returncode == 0, "no export")
     need(a.cli("roster export", "roster").returncode == 0, "no roster")
-    check = cli("audit", "check", "audit", "--roster", "roster", "--allow-unwitnessed", show=True)
-    if check.returncode != (0 if CONTROL else 1):
-        return f"the audit exits {check.returncode}, and must fail exactly if ledgers were lost"
+    found = causes(audit("audit")) - {"unwitnessed"}
+    if found != (set() if CONTROL else {"incomplete"}):
+        return f"the audit finds {found}, and must be incomplete exactly if ledgers were lost"
 
 
 run(test)

@@ -1,18 +1,19 @@
 """An office sends nothing on one day, and 300 notes on the next, of whose history some is then lost. The first day
-lacks nothing, so only the second day's audit may fail (docs/store.md).
+lacks nothing, so its audit must not fail. If what is left dates the loss, only the second day is in doubt (docs/store.md).
 
 --control: nothing is damaged.
 """
 
 import time
 
+from .audit import audit, causes, is_whole
 from .disks import lose_parity
-from .program import cli, must
+from .program import must
 from .times import DAY, HOUR, World
 from .verdict import CONTROL, need
 
 
-def wrong_verdict(damage):
+def wrong_verdict(damage, is_dated):
     net = World(offices=2, ago=time.time() % DAY + DAY - HOUR)
     a, b = net.offices
     day = time.strftime("%F", time.gmtime(net.now()))
@@ -34,13 +35,12 @@ def wrong_verdict(damage):
     def check(*period):
         for office in (a, b):
             must("audit", "export", "--dir", office.dir, *period, "--out", f"{office.name}-{len(period)}")
-        exports = (f"{office.name}-{len(period)}" for office in (a, b))
-        return cli(
-            "audit", "check", *exports, "--roster", "roster", *(f"--allow-unwitnessed={it.name}" for it in (a, b))
-        )
+        return audit(*(f"{office.name}-{len(period)}" for office in (a, b)))
 
-    done = check("--from", day, "--until", day)
-    if done.returncode:
-        return f"the audit of the day before the lost mail fails: {done.err}"
-    if (check("--from", day).returncode == 0) != CONTROL:
+    first = check("--from", day, "--until", day)
+    if first["verdict"] == "fails":
+        return "the audit of the day before the lost mail fails"
+    if is_whole(first) != (CONTROL or is_dated):
+        return f"the audit of the day before the lost mail finds {causes(first)}"
+    if causes(check("--from", day)) - {"unwitnessed"} != (set() if CONTROL else {"incomplete"}):
         return "the audit of both days is wrong"

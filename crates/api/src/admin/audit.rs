@@ -49,14 +49,14 @@ pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
         EpochState::New | EpochState::Old | EpochState::Claiming(_) => false,
     };
     let store_since = roster.store_since(office).filter(|_| is_current);
-    let kept_since = forgotten_until.map_or(Some(0), |until| latest_date(&totals, until));
+    let kept_from = forgotten_until.map_or(Some(0), |until| latest_date(&totals, until));
     let awaits_relays = api.office.lacks_witnesses() && totals.header.start.is_none_or(|start| !start.is_unwitnessed);
     let is_undated = awaits_relays || totals.header.unwitnessed_at == Some(Time::MAX);
     let unwitnessed_at = if is_undated { UNIX_EPOCH.elapsed().ok() } else { totals.header.unwitnessed_at };
     let unwitnessed_at = unwitnessed_at.map(|at| at.as_secs());
-    let whole_from = store_since.zip(kept_since).map(|(store, kept)| store.max(kept));
-    let lost_ledgers = store_since.is_none_or(|store| store > kept_since.unwrap_or(0));
-    Ok(Json(AuditCoverage { whole_from, lost_ledgers, unwitnessed_at }))
+    let whole_from = store_since.zip(kept_from).map(|(store, kept)| store.max(kept));
+    let lost_ledgers = store_since.is_none_or(|store| store > kept_from.unwrap_or(0));
+    Ok(Json(AuditCoverage { whole_from, kept_from, lost_ledgers, unwitnessed_at }))
 }
 
 pub async fn received(api: App, access: Access) -> Result<Json<AuditReceived>> {

@@ -18,7 +18,7 @@ mod updates;
 mod witnesses;
 
 pub(crate) use clock::CLOCK_SLACK;
-pub(crate) use other_versions::OtherVersions;
+use other_versions::OtherVersions;
 pub(crate) use rate_limit::RateLimit;
 pub(crate) use witnesses::witnesses_asked;
 
@@ -305,10 +305,6 @@ impl Links {
             self.other_versions.meet(key, &self.roster);
             self.warn_sparingly(now, Warning::OtherVersion(who));
         }
-    }
-
-    pub fn note_ask_for_unlinked(&mut self, from: OfficeId, office: OfficeId) {
-        self.other_versions.note_ask(from, office, &self.roster);
     }
 
     /// Admits, keeps or closes a link by what the roster now says of its key.

@@ -258,10 +258,6 @@ impl Relay {
 
     fn deliver(&mut self, now: Time, link: LinkId, from: OfficeId, via: Option<Slot>, to: OfficeId, body: &[u8]) {
         let next = self.offices.route(now, from, via, to, body);
-        if matches!((&next, via), (Err(NoRoute::NotLinked), None)) && matches!(Body::parse(body), Ok(Body::Control(_)))
-        {
-            self.links.note_ask_for_unlinked(from, to);
-        }
         self.forward(now, link, from, next, &Frame::Deliver { from, via, body });
     }
 
@@ -563,14 +559,6 @@ impl Machine for Relay {
     }
 
     fn on_other_version(&mut self, now: Time, key: PublicKey) {
-        if let Some(Member::Office(from)) = self.roster().member(&key) {
-            let (via, body) = (None, Body::OTHER_VERSION);
-            for asker in self.links.other_versions.take_askers(key) {
-                if let Ok(link) = self.offices.route(now, from, via, asker, body) {
-                    self.forward(now, link, asker, Ok(link), &Frame::Deliver { from, via, body });
-                }
-            }
-        }
         self.links.on_other_version(now, key);
     }
 

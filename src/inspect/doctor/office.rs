@@ -75,7 +75,7 @@ pub fn mailbox(status: &Status) -> Option<Finding> {
 /// Names the recipients whose mail waits for a cause that time alone may not cure.
 pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
     let causes = [
-        ("other_version", "cannot be reached under this version", "Have the older of the offices and relays upgraded."),
+        ("other_version", "cannot be reached under this version", "Upgrade this office, or have the relays upgraded."),
         (
             "stalled",
             "answers, but its shares no longer arrive",

@@ -1,5 +1,6 @@
-"""An office is upgraded before its relays, and then the relays before its recipient. Each time its mail must wait as
-`other_version`, `doctor` must say so, and the mail must arrive once all are upgraded. --control: all go at once.
+"""An office is upgraded before its relays, and its mail must wait as `other_version`. The relays are then upgraded before
+its recipient, of which it knows only that it does not answer. `doctor` must blame the version only in the first case, and
+the mail must arrive once all are upgraded. --control: all go at once.
 """
 
 from rig.network import Network
@@ -12,13 +13,15 @@ def test():
     a, b = net.offices
     a.restart()
     id = a.send(b, b"waits")
-    for step, older in ("its relays", net.relays), ("its recipient", [b]):
+    steps = ("its relays", net.relays, "other_version"), ("its recipient", [b], "recipient_unreachable")
+    for step, older, reason in steps:
         if not CONTROL:
             if step == "its recipient":
                 a.ready()
-            if not within(lambda: a.fate(id) == ("waiting", "other_version"), 90):
+            if not within(lambda reason=reason: a.fate(id) == ("waiting", reason), 90):
                 return f"while {step} ran 0.5, mail read {a.fate(id)}"
-            if "other_version" not in (said := a.cli("doctor", "--json").out):
+            said = a.cli("doctor", "--json").out
+            if ("cannot be reached under this version" in said) != (reason == "other_version"):
                 return f"while {step} ran 0.5, `doctor` said {said}"
         for node in older:
             node.stop()

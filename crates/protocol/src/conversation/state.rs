@@ -405,10 +405,6 @@ impl Conversation {
         })
     }
 
-    pub fn heard_at(&self) -> Option<Time> {
-        self.heard_at
-    }
-
     /// It has not been heard from lately, so it may be absent and its report is too old to key on.
     pub(super) fn is_stranger(&self, now: Time, tuning: &OfficeTuning) -> bool {
         self.heard_at.is_none_or(|at| now >= at + tuning.longest_quiet)

@@ -4,7 +4,6 @@
 use super::LinkManager;
 use super::rates::Direction;
 use crate::guards::{Excess, Junk, NetworkTime, relays_told};
-use crate::links::OtherVersions;
 use crate::links::{LinkCounters, LinkEvent};
 use crate::order::Past;
 use crate::pacer::Pacer;
@@ -174,10 +173,6 @@ impl LinkManager {
         self.links.warn_sparingly(now, warning);
     }
 
-    pub fn other_versions(&mut self) -> &mut OtherVersions {
-        &mut self.links.other_versions
-    }
-
     /// How many relays run another version, unless one operator and the jammers could account for them all.
     pub fn relays_of_other_versions(&self) -> Option<usize> {
         let by_operator = tally(self.links.other_versions.slots(self.roster()));
@@ -186,10 +181,6 @@ impl LinkManager {
     }
 
     /// On the word of more relays than there are jammers.
-    pub fn runs_other_version(&self, now: Time, office: OfficeId) -> bool {
-        self.links.other_versions.witnesses_against(now, office) > self.jammers()
-    }
-
     pub fn on_other_version(&mut self, now: Time, key: PublicKey) {
         self.links.on_other_version(now, key);
     }

@@ -163,9 +163,6 @@ impl Office {
             Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if let Some(reason) = self.stoppage() => {
                 Activity::Waiting(reason)
             }
-            Activity::Waiting(Reason::RecipientUnreachable) if self.links.runs_other_version(self.now, id.to) => {
-                Activity::Waiting(Reason::OtherVersion)
-            }
             Activity::Waiting(Reason::RecipientUnreachable) if !self.mailbox_has_budget(id.to, priority) => {
                 Activity::Waiting(Reason::MailboxFull)
             }
@@ -309,10 +306,6 @@ impl Office {
                 }
                 Intake::Spare
             }
-            Ok(Body::OtherVersion) if let Some(conversation) = self.conversations.get(from) => {
-                self.links.other_versions().on_word(self.now, from, back.first, conversation.heard_at());
-                Intake::Spare
-            }
             Ok(Body::Seek | Body::Absent | Body::OtherVersion) => Intake::Spare,
             Ok(Body::Unknown) => {
                 self.links.note_unknown_kind(from, body[0]);
@@ -323,7 +316,6 @@ impl Office {
         match intake {
             Intake::Taken | Intake::TakenWithNews => {
                 self.links.note_good_tag(self.now, from);
-                self.links.other_versions().on_frame_from(from);
                 if checked.is_none() {
                     self.conversations.teach_tag_checker(from);
                 }

@@ -309,7 +309,7 @@ pub enum Reason {
     DiskFull,
     /// It is a file, and its recipient no longer has the part that had arrived.
     Incomplete,
-    /// The recipient or the relays run a version that cannot link to this one.
+    /// The relays run a version that cannot link to this one.
     OtherVersion,
     /// Too few relays confirm that this office has the newest rules.
     NoQuorum,

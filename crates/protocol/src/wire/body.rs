@@ -54,7 +54,8 @@ pub enum Body<'a> {
     Seek,
     /// The relay's answer, in that office's name, if it is not.
     Absent,
-    /// Its answer to a control frame, if that office last tried to link under another version. These three have no tag.
+    /// From a relay of 0.7: that office last tried to link under another version. It may be stale, so it is ignored.
+    /// These three have no tag.
     OtherVersion,
     /// From a newer node. It is skipped.
     Unknown,
@@ -65,7 +66,6 @@ impl<'a> Body<'a> {
     pub(crate) const BLIND_SHARES: u8 = SHARES;
     pub(crate) const SEEK: &'static [u8] = &[SEEK];
     pub(crate) const ABSENT: &'static [u8] = &[ABSENT];
-    pub(crate) const OTHER_VERSION: &'static [u8] = &[OTHER_VERSION];
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {

@@ -53,28 +53,25 @@ fn unsigned_shares_of_an_older_office_do_not_get_it_called_faulty() {
     assert!(warns_of_unsigned(&mut world, 0), "a start that has spoken this protocol has no excuse");
 }
 
-/// Expected to fail: the relays' word counts for 15 minutes, and none takes it back.
+/// The office may have been upgraded and switched off since, and no relay would take its word back.
 #[test]
-#[should_panic(expected = "five minutes after the last word")]
-fn an_office_that_is_upgraded_and_switched_off_soon_stops_reading_as_another_version() {
+fn the_word_of_older_relays_on_an_offices_version_changes_nothing() {
     let mut world = World::new(&NETWORK, OfficeConfig::default());
     let id = world.send(VICTIM, STOLEN, 100);
     let activity = |world: &World| world.victim.office.activity(id, Priority::Normal);
-    let [unreachable, other_version] = [Reason::RecipientUnreachable, Reason::OtherVersion].map(Activity::Waiting);
+    let unreachable = Activity::Waiting(Reason::RecipientUnreachable);
     world.run_for(Time::from_secs(60));
     assert_eq!(activity(&world), unreachable);
 
     let body = &[7];
     assert!(matches!(Body::parse(body), Ok(Body::OtherVersion)));
     let word = Frame::Deliver { from: STOLEN, via: None, body }.encode();
-    for link in world.victim.links.clone().into_values() {
-        world.victim.on_frame(world.now, link, &word);
+    for _ in 0..100 {
+        for link in world.victim.links.clone().into_values() {
+            world.victim.on_frame(world.now, link, &word);
+        }
+        assert_eq!(activity(&world), unreachable);
+        world.run_for(TICK);
     }
-    assert_eq!(activity(&world), other_version);
-
-    world.run_for(Time::from_secs(300));
-    let soon = activity(&world);
-    world.run_for(Time::from_secs(601));
-    assert_eq!(activity(&world), unreachable);
-    assert_eq!(soon, unreachable, "five minutes after the last word");
+    assert_eq!(world.victim.warnings, []);
 }

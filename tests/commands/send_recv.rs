@@ -282,7 +282,7 @@ fn a_damaged_message_holds_up_only_its_own_channel_and_is_read_once_it_has_heale
 
     let saved = |ran: crate::common::Ran| ran.stdout().lines().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>();
     let first_try = recipient.run(&["recv", "--out", &out]).code(5);
-    assert!(first_try.stderr().contains("being fetched again from office-1"), "{}", first_try.stderr());
+    assert!(first_try.stderr().contains("comes again only if office-1 still has it"), "{}", first_try.stderr());
     assert_eq!(saved(first_try), [b"elsewhere"]);
     let _sender = sender.start();
     assert!(saved(recipient.run(&["recv", "--wait", "--out", &out]).ok()) == [&large[..], b"second"]);

@@ -317,7 +317,7 @@ pub fn absent(id: MessageId) -> Error {
 }
 
 pub fn damaged(id: MessageId) -> Error {
-    let advice = "It is being fetched again from its sender, so try later. To collect it now would lose it";
+    let advice = "It comes again only if its sender still has it. To collect it now would give it up";
     Error::new(Code::Corrupt, format!("{id} is damaged on this office's disk. {advice}"))
 }
 

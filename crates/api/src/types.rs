@@ -193,7 +193,7 @@ pub struct InboxEntry {
     #[serde(default)]
     pub sent_at_is_estimate: bool,
     pub sender_revoked: bool,
-    /// It is being fetched again, and until then may lack its file name, content type, subject, author and `meta`.
+    /// It comes again if its sender still has it, and until then may lack its file name, content type, subject, author and `meta`.
     pub damaged: bool,
     pub cursor: String,
     pub redelivered: bool,

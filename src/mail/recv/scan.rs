@@ -37,7 +37,7 @@ impl Item {
 
     /// For one that a claim has given, since a claim passes over nothing.
     pub fn require_whole(&self) -> Result<()> {
-        ensure!(!self.entry.damaged, "it is damaged on this disk, and is being fetched again");
+        ensure!(!self.entry.damaged, "it is damaged on this disk, and comes again only if its sender still has it");
         let is_piece = self.entry.content_type.as_deref().is_some_and(is_old_piece);
         ensure!(!is_piece, "it is part of a file that an earlier version sent, which is not whole yet");
         Ok(())

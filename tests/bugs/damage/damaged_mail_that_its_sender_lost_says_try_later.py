@@ -1,4 +1,3 @@
-# Expected to fail: still says to try later
 """A message in the inbox goes bad beyond its parity, and its sender has been restored from an earlier backup. No copy
 is left, so the reader must not be told to wait for one.
 
@@ -29,10 +28,13 @@ def test():
     b.stop()
     flip(b, len((b.data / "bodies").read_bytes().rstrip(b"\0")) - 100_000)
     b.start()
-    until(lambda: b.call("GET", f"/v1/inbox/{id}") and b.said("is being fetched again"), 30, "it is not damaged")
+    until(lambda: b.call("GET", f"/v1/inbox/{id}") and b.said("in the inbox is damaged"), 30, "it is not damaged")
     a.await_state(a.insist(b, b"they are in touch", "&channel=other"), "delivered")
-    if not within(lambda: b"try later" not in b.call("GET", f"/v1/inbox/{id}")[1], 40, 0.5):
-        return "a damaged message that its sender no longer has still says to try later"
+    if CONTROL:
+        return None if within(lambda: b.call("GET", f"/v1/inbox/{id}")[0] == 200, 40, 0.5) else "it does not come again"
+    for said in b.call("GET", f"/v1/inbox/{id}")[1].decode(), b.cli("recv", "--out", "mail").err:
+        if "later," in said or "try later" in said or "still has it" not in said:
+            return f"a damaged message that its sender no longer has is promised to come again: {said}"
 
 
 run(test)

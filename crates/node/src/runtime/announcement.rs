@@ -25,7 +25,7 @@ impl Announcement {
         let Self { applied, progressed, memory } = self;
         for change in applied.changes() {
             if let Change::Damaged(message) = change {
-                tracing::error!(id = %message.id, "a message in the inbox is damaged, and is being fetched again");
+                tracing::error!(id = %message.id, "a message in the inbox is damaged, and comes again only if its sender still has it");
             }
         }
         signals.note_changes(applied.changes());

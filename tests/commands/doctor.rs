@@ -184,11 +184,21 @@ fn doctor_tries_second_addresses() {
     });
     let _relays = OPERATORS.map(|name| agency.start_relay(&format!("{name}-two")));
     let expected = format!(
-        "4 of the 4 relays tried answer; 4 only at a second address; none on port {}",
+        "4 of the 4 relays tried answer; 4 only at a second address; no answer on port {} (4 tried)",
         closed.rsplit_once(':').unwrap().1
     );
     eventually("the relays answer", || agency.run("doctor --dir hq").stdout().contains(&expected).then_some(()));
     assert_eq!(diagnose(&agency.path("north-two")), ["blocked_port"]);
+}
+
+#[test]
+fn doctor_says_how_few_relays_it_tried_on_a_second_port() {
+    let agency = Agency::enrolled(1, 0, 0);
+    let second = free_address();
+    replace_relays(&agency, "two", || format!("--address {} --second-address {second}", free_address()));
+    let _relays = [OPERATORS[0]].map(|name| agency.start_relay(&format!("{name}-two")));
+    let expected = format!("; no answer on port {} (3 tried)", second.rsplit_once(':').unwrap().1);
+    eventually("one relay answers", || agency.run("doctor --dir hq").stdout().contains(&expected).then_some(()));
 }
 
 #[test]

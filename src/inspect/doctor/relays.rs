@@ -191,23 +191,27 @@ impl Prober {
             let attempts = failed.map(|address| (address, false)).chain(tried.outcome.map(|address| (address, true)));
             attempts.map(|(address, was_answered)| (address.rsplit(':').next(), was_answered))
         });
-        for (label, groups) in [("of", wholly_silent(operators)), ("on port", wholly_silent(ports))] {
-            if !groups.is_empty() {
-                detail += &format!("; none {label} {}", some_of(&groups));
-            }
+        if let silent @ [_, ..] = &wholly_silent(operators).into_keys().collect::<Vec<_>>()[..] {
+            detail += &format!("; none of {}", some_of(silent));
+        }
+        // A second address is tried only if the first fails, so other relays may well answer on its port.
+        let silent =
+            Vec::from_iter(wholly_silent(ports).into_iter().map(|(port, tries)| format!("{port} ({tries} tried)")));
+        if !silent.is_empty() {
+            detail += &format!("; no answer on port {}", some_of(&silent));
         }
         detail
     }
 }
 
-/// The groups of two or more attempts of which none was answered.
-fn wholly_silent<'a>(attempts: impl Iterator<Item = (Option<&'a str>, bool)>) -> Vec<String> {
+/// The groups of two or more attempts of which none was answered, each with its size.
+fn wholly_silent<'a>(attempts: impl Iterator<Item = (Option<&'a str>, bool)>) -> BTreeMap<String, usize> {
     let mut groups = BTreeMap::<&str, Vec<bool>>::new();
     for (group, was_answered) in attempts {
         groups.entry(group.unwrap_or_default()).or_default().push(was_answered);
     }
     groups.retain(|_, answers| answers.len() > 1 && !answers.contains(&true));
-    groups.into_keys().map(str::to_owned).collect()
+    groups.into_iter().map(|(group, answers)| (group.to_owned(), answers.len())).collect()
 }
 
 pub fn ends<'a>(relays: impl Iterator<Item = (Slot, &'a RelayEntry)>) -> Vec<End> {

@@ -1,4 +1,3 @@
-# Expected to fail: an empty inbox has unread mail
 """The staff page asks for a list during a burst, and the answer is still `indexing`. A program then collects all mail.
 The next complete answer must count none as unread.
 

@@ -65,12 +65,23 @@ impl Walk {
     }
 }
 
+/// How the answers since the last complete one stand to the mail that has been collected.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Answers {
+    Complete,
+    /// They may have filed mail that has since been collected, and that no walk will pass.
+    Incomplete,
+    /// They wait for a walk from the newest mail. One must do, or a busy office would never give a complete answer.
+    Recounting,
+}
+
 pub struct Catalog {
     pub index: Index,
     inbox: Walk,
     has_read_inbox: bool,
     /// The newest inbox order of the last complete answer. Collected mail is looked for from there down.
     listed_up_to: u64,
+    answers: Answers,
     sent: Walk,
     /// It leaves out the sent mail that this member has yet to fetch, and is built anew once that has come.
     lacks_history: bool,
@@ -108,6 +119,7 @@ impl Catalog {
             index: Index::new()?,
             has_read_inbox: inbox.is_empty(),
             listed_up_to: 0,
+            answers: Answers::Complete,
             inbox: Walk::down_from(inbox.first().map(|row| row.message.order)),
             sent,
             lacks_history: lacking.is_some(),
@@ -161,8 +173,7 @@ impl Catalog {
         loop {
             let has_new = self.file_new_arrivals(office)? | self.file_letters(office, accepting)?;
             // After each batch of arrivals, since those not yet filed hide as many that have been collected.
-            let in_inbox = office.reader().totals()?.header.inbox_entries();
-            if self.inbox.below.is_none() && self.index.count_received()? > in_inbox {
+            if self.inbox.below.is_none() && self.holds_too_many(office)? {
                 self.inbox.below = Some(self.listed_up_to + 1);
             }
             // A letter's messages must be known before any is taken for a program's.
@@ -170,13 +181,22 @@ impl Catalog {
             let has_new = has_new | (may_read_sent && self.file_sent(office)?);
             let has_old = self.compare_inbox(office)? | self.check_unsettled(office)?;
             let is_complete = self.has_read_inbox && !has_new;
-            if !(has_new || has_old) || start.elapsed() > if is_complete { CHECKING_TURN } else { TURN } {
+            if is_complete && self.answers == Answers::Incomplete && self.holds_too_many(office)? {
+                (self.inbox.below, self.has_read_inbox) = (Some(self.inbox.newest + 1), false);
+                self.answers = Answers::Recounting;
+            } else if !(has_new || has_old) || start.elapsed() > if is_complete { CHECKING_TURN } else { TURN } {
                 if is_complete {
-                    self.listed_up_to = self.inbox.newest;
+                    (self.listed_up_to, self.answers) = (self.inbox.newest, Answers::Complete);
+                } else if self.answers == Answers::Complete {
+                    self.answers = Answers::Incomplete;
                 }
                 return Ok(is_complete);
             }
         }
+    }
+
+    fn holds_too_many(&self, office: &Handle) -> Result<bool> {
+        Ok(self.index.count_received()? > office.reader().totals()?.header.inbox_entries())
     }
 
     /// This and the steps below do one batch, and return whether there may be more.

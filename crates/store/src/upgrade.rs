@@ -29,7 +29,10 @@ pub fn to_latest(db: &Database, once_readable: impl FnOnce() -> Result<()>) -> R
     if database::format(db)? == database::FORMAT {
         return once_readable();
     }
-    tracing::info!(format = database::FORMAT, "upgrading the store");
+    tracing::info!(
+        format = database::FORMAT,
+        "upgrading the store, which can need as much free disk as its folder takes"
+    );
     if database::format(db)? >= FIRST_WITH_THESE_ROWS {
         db.pragma_update(None, "user_version", database::FORMAT)?;
         return once_readable();

@@ -75,7 +75,7 @@ def test():
     until(lambda: all(member.said("is upgraded once") for member in net.members), 60, "the two do not start")
     if not CONTROL:
         process.wait(60)
-        need("an upgrade needs as much free disk" in first.last_words(), first.last_words())
+        need("its disk lacks room" in first.last_words(), first.last_words())
         until(lambda: all(member.said("upgrading the store") for member in net.members), 60, "the two do not upgrade")
     time.sleep(2)
     net.add(verb=("replace", "1"))

@@ -92,11 +92,8 @@ impl Ciphertext {
         (bad.1.start / LEN..bad.1.end.div_ceil(LEN)).any(|block| {
             xor(&mut stored[block * LEN..], &error);
             let is_mended = opens(key, stored, bad) && self.chunks().all(|chunk| opens(key, stored, &chunk));
-            match is_mended {
-                true => {
-                    tracing::warn!("a block of `bodies` is bad, and was worked out from its parity: check the disk")
-                }
-                false => xor(&mut stored[block * LEN..], &error),
+            if !is_mended {
+                xor(&mut stored[block * LEN..], &error);
             }
             is_mended
         })

@@ -1,6 +1,7 @@
 //! Writes a block again that a reader has worked out from its parity, before a second one goes bad.
 //!
-//! The reader cannot: the space may have been erased or reused since. So it tells the thread that gives out the space.
+//! The reader cannot: the space may have been erased or reused since. So it tells the thread that gives out the space,
+//! which alone knows whether the disk is at fault.
 
 use super::bad_sectors::path_of;
 use super::bodies;
@@ -61,7 +62,10 @@ impl BodyDisk {
         read_blocks(self.file(), &mut stored, *start);
         let blocks = (*start..).step_by(LEN).zip(sound.chunks(LEN).zip(stored.chunks(LEN)));
         match Vec::from_iter(blocks.filter(|(_, (sound, stored))| sound != stored))[..] {
-            [(offset, (sound, _))] => self.write_blocks(offset, sound),
+            [(offset, (sound, _))] => {
+                tracing::warn!("a block of `bodies` is bad, and was worked out from its parity: check the disk");
+                self.write_blocks(offset, sound)
+            }
             _ => Ok(()),
         }
     }

@@ -85,7 +85,11 @@ impl Store {
         let db = Database::unlock(db, key)?;
         // Damage is for later steps to judge.
         if lacks_room_to_upgrade(&db, dir).unwrap_or(false) {
-            return Err(std::io::Error::from_raw_os_error(libc::ENOSPC).into());
+            return Err(std::io::Error::new(
+                std::io::ErrorKind::StorageFull,
+                "an upgrade needs as much free disk as that folder takes",
+            )
+            .into());
         }
         Ok(Some(EarlierReplica { checkpoint: upgrade::checkpoint(&db)?, outbox: fullness(&db).ok() }))
     }

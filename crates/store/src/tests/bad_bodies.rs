@@ -95,6 +95,27 @@ fn a_bad_block_that_has_been_read_is_written_again() {
     assert!(worn_in(&filled).is_empty());
 }
 
+fn log_of(work: impl FnOnce()) -> String {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    tracing::subscriber::with_default(tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish(), work);
+    fs::read_to_string(log).unwrap()
+}
+
+/// To a reader with a stale row, a block that has been used again looks just like a bad one.
+#[test]
+fn the_disk_is_blamed_only_for_a_block_that_its_message_still_has() {
+    for is_erased in [false, true] {
+        let mut filled = Filled::with(100);
+        filled.store.file.file.write_all_at(&[7; BLOCK], 0).unwrap();
+        let log = log_of(|| {
+            let worn = worn_in(&filled);
+            apply(&mut filled.store, [settle(filled.sent)].into_iter().filter(|_| is_erased));
+            worn.iter().for_each(|worn| filled.store.mend(worn));
+        });
+        assert_eq!(log.matches("`bodies` is bad").count(), usize::from(!is_erased), "{log}");
+    }
+}
+
 #[test]
 fn a_late_report_of_a_bad_block_changes_no_space_that_was_freed() {
     for is_reused in [false, true] {

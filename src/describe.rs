@@ -70,7 +70,10 @@ pub fn picture(exposure: &ExposureView) -> String {
         picture += &format!("\n  {name:width$} {bar:.<BAR_WIDTH$}| {shares:>2} of {z}");
     }
     if let sharings @ 2.. = exposure.sharings.iter().map(|alike| alike.count).sum::<u32>() {
-        picture += &format!("\nIts pieces and rescues are {sharings} sharings, each with its own key and cap.");
+        picture += &format!("\nIt has {sharings} sharings, each with its own key and cap.");
+    }
+    if exposure.sealed > 0 {
+        picture += "\nThat counts the way of its sealed copies to a mailbox. The way on is in the mailbox's audit.";
     }
     picture
 }

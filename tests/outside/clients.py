@@ -108,7 +108,11 @@ def call(
 
 
 def report_of(outcome: Outcome, message: dict[str, Any]) -> Report:
-    exposure = message["exposure"] and [message["exposure"][name] for name in ("z", "k", "worst_coalition")]
+    shown = message["exposure"]
+    exposure = shown and [shown[name] for name in ("z", "k", "worst_coalition")]
+    # Until it has a sharing of its own, those figures are a parcel's, and only the cap binds them.
+    if shown and shown.get("sealed") == sum(it["count"] for it in shown.get("sharings", [])):
+        exposure = exposure if shown["worst_coalition"] > shown["z"] else None
     doubt = message.get("maybe_delivered", False)
     state, reason = message["state"], message["reason"]
     return Report(*outcome, message["id"], state, reason, doubt, exposure, to=message["to"], size=message["bytes"])

@@ -117,6 +117,13 @@ pub struct ExposureView {
     /// The audit lists the ledgers themselves instead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sharings: Vec<SharingView>,
+    /// How many of those took a sealed copy to a mailbox.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub sealed: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 /// So many of a message's sharings have these figures.

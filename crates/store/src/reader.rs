@@ -249,18 +249,29 @@ impl Reader {
             .unwrap_or_default())
     }
 
-    /// The same for each piece of a file, in order.
-    pub fn ledgers_of_all_pieces(&self, of: &SentRow) -> Result<Vec<LedgerRow>> {
-        let mut ledgers = Vec::new();
-        for behind in (1..=of.piece.map_or(0, |last| last.index)).rev() {
-            let id = MessageId { seq: of.id.seq - u64::from(behind), ..of.id };
-            let unpacked = self.last_unpacked.borrow().iter().find(|it| it.row.id == id).map(|it| it.row.clone());
-            if let Some(piece) = if unpacked.is_some() { unpacked } else { self.sent_or_piece(id)? } {
-                ledgers.extend(self.ledgers(&piece)?);
+    /// The same for each piece of a file, in order, and then for the parcels that carried sealed copies.
+    pub fn all_ledgers(&self, of: &SentRow) -> Result<[Vec<LedgerRow>; 2]> {
+        let behind = (1..=of.piece.map_or(0, |last| last.index)).rev();
+        let earlier = behind.map(|behind| MessageId { seq: of.id.seq - u64::from(behind), ..of.id });
+        let (mut direct, mut parcels) = (Vec::new(), Vec::new());
+        for piece in earlier.map(|id| self.part(id)).chain([Ok(Some(of.clone()))]) {
+            let Some(piece) = piece? else { continue };
+            if piece.exposure.is_some() {
+                direct.extend(self.ledgers(&piece)?);
             }
+            parcels.extend(piece.parcels);
         }
-        ledgers.extend(self.ledgers(of)?);
-        Ok(ledgers)
+        let mut sealed = Vec::new();
+        for id in parcels {
+            sealed.extend(self.part(id)?.map(|parcel| self.ledgers(&parcel)).transpose()?.unwrap_or_default());
+        }
+        Ok([direct, sealed])
+    }
+
+    /// A piece or a parcel, which most often lies in the same block as the one before.
+    fn part(&self, id: MessageId) -> Result<Option<SentRow>> {
+        let unpacked = self.last_unpacked.borrow().iter().find(|it| it.row.id == id).map(|it| it.row.clone());
+        if unpacked.is_some() { Ok(unpacked) } else { self.sent_or_piece(id) }
     }
 
     pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {

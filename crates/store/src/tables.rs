@@ -19,9 +19,9 @@ use rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, StoredSh
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
-    Backlog, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, GivenKey, Header, Incoming, KeyReturn, Keying,
-    Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, SealingKeys, Sleeps, Staged, Start, Tables, Upload, UploadId,
-    Watermark,
+    Backlog, Carriage, Contact, Content, Cursor, Deadline, DecidedClaims, Draft, GivenKey, Header, Incoming, KeyReturn,
+    Keying, Lease, LeaseKey, OutboxUsage, Outgoing, PatchKeying, SealingKeys, Sleeps, Staged, Start, Tables, Upload,
+    UploadId, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
@@ -176,6 +176,7 @@ impl Tables for Commit<'_> {
             accepted: Some(self.now),
             times: Default::default(),
             digest: draft.content.envelope.digest(message.id.seq),
+            parcels: Vec::new(),
         })?;
         let Some(retry) = draft.retry else { return Ok(()) };
         self.note_history_row(Table::Keys, &[message.order as i64]);
@@ -214,6 +215,11 @@ impl Tables for Commit<'_> {
             self.freed.extend(row.stored_bytes());
             row.shared_body.into_iter().for_each(|body| self.unshare_body(body));
             row.drop_content();
+        }
+        if let Carriage::Deposited(parcel) = row.message.carriage
+            && row.parcels.last() != Some(&parcel)
+        {
+            row.parcels.push(parcel);
         }
         // Setting a column rewrites its index entry, so `queue` is set only when it changes.
         let sql = if progress.is_settled() {

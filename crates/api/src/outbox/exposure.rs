@@ -1,4 +1,4 @@
-//! How much of a message a coalition can see, over all its pieces and rescues, and by the rules of today.
+//! How much of a message a coalition can see, over all its pieces, rescues and sealed copies, and by the rules of today.
 
 use crate::Api;
 use crate::admin::roster::operator_name;
@@ -10,18 +10,16 @@ use std::collections::BTreeMap;
 
 /// If a ledger cannot be read, and no other member may have it, it has only the figures stored with the first key.
 pub fn of_message(api: &Api, row: &SentRow) -> Result<Option<ExposureView>> {
-    if row.exposure.is_none() && !row.is_file() {
-        return Ok(None);
-    }
-    let ledgers = match api.office.reader().ledgers_of_all_pieces(row) {
+    let [direct, sealed] = match api.office.reader().all_ledgers(row) {
         Err(error @ Error::Unavailable(_)) => return Err(error),
         ledgers => ledgers.unwrap_or_default(),
     };
-    if ledgers.is_empty() {
+    if direct.is_empty() && (row.exposure.is_some() || sealed.is_empty()) {
         return Ok(as_keyed(api, row));
     }
     let roster = api.office.roster();
-    Ok(view(&Vec::from_iter(ledgers.iter().map(|it| it.ledger.exposure(roster.rules()))), &roster))
+    let sharings = Vec::from_iter(direct.iter().chain(&sealed).map(|it| it.ledger.exposure(roster.rules())));
+    Ok(view(&sharings, &roster).map(|view| ExposureView { sealed: sealed.len() as u32, ..view }))
 }
 
 /// For the row's first sharing alone, by the rules of that time.
@@ -47,5 +45,6 @@ fn view(sharings: &[Exposure], roster: &Roster) -> Option<ExposureView> {
         worst_coalition: worst.worst_coalition,
         by_operator: most.into_iter().map(named).collect(),
         sharings: alike.into_iter().map(counted).collect(),
+        sealed: 0,
     })
 }

@@ -68,26 +68,31 @@ impl Block {
         let extra = |row: &&SentRow| (row.author, row.piece, row.rejection.clone(), row.times);
         let extra: Vec<Extra> = rows.iter().map(extra).collect();
         let has_extra = extra.iter().any(|extra| *extra != Extra::default());
-        let rows = if has_extra { Compressed::of(&(rows, extra)) } else { Compressed::new(&rows) };
+        let parcels: Vec<_> = rows.iter().map(|row| &row.parcels).collect();
+        let rows = match () {
+            _ if parcels.iter().any(|parcels| !parcels.is_empty()) => Compressed::of(&(rows, extra, parcels)),
+            _ if has_extra => Compressed::of(&(rows, extra)),
+            _ => Compressed::new(&rows),
+        };
         Self { span, rows, keyings, ledgers: Ledgers::new(&ledgers) }
     }
 
     /// In order.
     pub fn rows(&self) -> Option<Vec<SentRow>> {
-        let (rows, extra) = self.rows.open_with_extra::<SentRow, Extra>()?;
-        let extra = extra.into_iter().chain(std::iter::repeat_with(Extra::default));
-        Some(
-            rows.into_iter()
-                .zip(extra)
-                .map(|(row, (author, piece, rejection, times))| SentRow { author, piece, rejection, times, ..row })
-                .collect(),
-        )
+        let columns = &mut &self.rows.bytes()?[..];
+        let mut rows: Vec<SentRow> = next_column(columns)?;
+        for (row, extra) in rows.iter_mut().zip(next_column::<Extra>(columns)?) {
+            (row.author, row.piece, row.rejection, row.times) = extra;
+        }
+        rows.iter_mut().zip(next_column(columns)?).for_each(|(row, parcels)| row.parcels = parcels);
+        Some(rows)
     }
 
     /// In order.
     pub fn unpack(&self) -> Option<Vec<Settled>> {
         let (mut ledgers, mut last) = (self.ledgers.open()?.into_iter(), None);
-        let (firsts, rescues) = self.keyings.open_with_extra::<Option<Keying>, Rescue>()?;
+        let columns = &mut &self.keyings.bytes()?[..];
+        let (firsts, rescues) = (next_column::<Option<Keying>>(columns)?, next_column::<Rescue>(columns)?);
         let mut messages: Vec<_> = self.rows()?.into_iter().map(|row| Settled { row, ledgers: Vec::new() }).collect();
         let firsts = firsts.into_iter().enumerate().filter_map(|(at, keying)| Some((at, keying?)));
         for (at, Keying { sharing, shape, has_next_ledger }) in firsts.chain(rescues) {
@@ -156,14 +161,17 @@ impl Compressed {
         zstd::decode_all(&self.0[..]).ok()
     }
 
-    /// A column, and a second that a block may leave out.
-    fn open_with_extra<T: DeserializeOwned, R: DeserializeOwned>(&self) -> Option<(Vec<T>, Vec<R>)> {
-        let bytes = self.bytes()?;
-        let (column, rest) = postcard::take_from_bytes(&bytes).ok()?;
-        Some((column, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? }))
-    }
-
     fn open<T: DeserializeOwned>(&self) -> Option<Vec<T>> {
         postcard::from_bytes(&self.bytes()?).ok()
     }
+}
+
+/// Takes one off the front. A block leaves out its last columns if they would say nothing.
+fn next_column<T: DeserializeOwned>(columns: &mut &[u8]) -> Option<Vec<T>> {
+    if columns.is_empty() {
+        return Some(Vec::new());
+    }
+    let column;
+    (column, *columns) = postcard::take_from_bytes(columns).ok()?;
+    Some(column)
 }

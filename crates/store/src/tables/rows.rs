@@ -85,6 +85,9 @@ pub struct OutboxRow {
     pub(crate) times: Times,
     #[serde(deserialize_with = "splitmesh_protocol::store::added::or_default")]
     pub(crate) digest: Option<u64>,
+    /// Those that were made for its sealed copies, in order.
+    #[serde(deserialize_with = "splitmesh_protocol::store::added::or_default")]
+    pub(crate) parcels: Vec<MessageId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,7 +205,7 @@ pub struct SentRow {
     /// It is pending, and its recipient's mailbox holds a sealed copy.
     #[serde(skip)]
     pub is_held: bool,
-    /// The history keeps these four beside its rows, which are older.
+    /// The history keeps these five beside its rows, which are older.
     #[serde(skip)]
     pub author: splitmesh_protocol::store::Author,
     #[serde(skip)]
@@ -212,6 +215,8 @@ pub struct SentRow {
     pub rejection: Option<String>,
     #[serde(skip)]
     pub times: Times,
+    #[serde(skip)]
+    pub(crate) parcels: Vec<MessageId>,
     /// For a file that has yet to be delivered or to fail: how much of it its recipient has.
     #[serde(skip)]
     pub bytes_arrived: Option<u32>,
@@ -259,7 +264,9 @@ impl SentRow {
 }
 
 impl From<OutboxRow> for SentRow {
-    fn from(OutboxRow { message, channel, content, keying, changed, rejection, times, .. }: OutboxRow) -> Self {
+    fn from(
+        OutboxRow { message, channel, content, keying, changed, rejection, times, parcels, .. }: OutboxRow,
+    ) -> Self {
         Self {
             id: message.id,
             order: message.order,
@@ -276,6 +283,7 @@ impl From<OutboxRow> for SentRow {
             piece: message.piece,
             rejection,
             times,
+            parcels,
             bytes_arrived: None,
         }
     }

@@ -149,6 +149,7 @@ impl From<old::OutboxRow> for OutboxRow {
             accepted: None,
             times: Default::default(),
             digest: None,
+            parcels: Vec::new(),
         }
     }
 }

@@ -130,6 +130,7 @@ impl Heads {
             piece: None,
             rejection: None,
             times: Default::default(),
+            parcels: Vec::new(),
             bytes_arrived: None,
             id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), incarnation, seq: value(Field::Seq) },
             order: value(Field::Order),

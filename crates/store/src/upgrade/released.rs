@@ -151,6 +151,7 @@ impl SentRow {
             piece: None,
             rejection: None,
             times: Default::default(),
+            parcels: Vec::new(),
             bytes_arrived: None,
         }
     }

@@ -105,7 +105,10 @@ class Node:
         was_restarted = any(member.was_restarted for member in office.members)
         excused = {"incomplete", "unwitnessed"} if was_rolled_back else {"unwitnessed"} if was_restarted else set()
         causes = {doubt["cause"] for doubt in report["exports"][0]["doubts"]}
-        if report["breaches"] or result.returncode != (5 if causes else 0) or not causes <= excused:
+        # That error comes only of an export that is whole and signed.
+        is_caught = was_rolled_back and "the relays knew of a run" in (report["exports"][0]["error"] or "")
+        code = 1 if is_caught else 5 if causes else 0
+        if report["breaches"] or result.returncode != code or not causes <= excused:
             raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
         return {it: report["exports"][0].get(it, 0) for it in ("ledgers", "rescues")}
 

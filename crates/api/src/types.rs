@@ -313,6 +313,8 @@ pub struct AuditCoverage {
     pub lost_ledgers: bool,
     /// The Unix time of its last start that its relays could not bear out. A rollback may have lost ledgers before it.
     pub unwitnessed_at: Option<u64>,
+    /// The Unix time of the last rollback that its relays have shown. Version 0.7 does not say.
+    pub rolled_back_at: Option<u64>,
 }
 
 /// The body of `GET /v1/audit/received`.

@@ -71,8 +71,13 @@ mod tests {
     use super::*;
 
     const DAY_S: u64 = 24 * 3600;
-    const WHOLE: AuditCoverage =
-        AuditCoverage { whole_from: Some(0), kept_from: Some(0), lost_ledgers: false, unwitnessed_at: None };
+    const WHOLE: AuditCoverage = AuditCoverage {
+        whole_from: Some(0),
+        kept_from: Some(0),
+        lost_ledgers: false,
+        unwitnessed_at: None,
+        rolled_back_at: None,
+    };
 
     fn days(from: u64, until: u64) -> Period {
         Period { from: Some(Day::at(from * DAY_S)), until: Some(Day::at(until * DAY_S)) }

@@ -3,7 +3,7 @@
 use super::check::{Breach, Checked, Signature, check};
 use super::comparison::Arrivals;
 use super::doubt::Doubt;
-use super::format::Period;
+use super::format::{Day, Period};
 use crate::exit;
 use crate::output::{self, count, plain, say, some_of};
 use crate::parallel;
@@ -39,7 +39,7 @@ enum Verdict {
     Passes,
     /// Nothing is wrong with the ledgers that are there, but some may be missing.
     CannotTell,
-    /// There is evidence: a breach, a file that is not the export asked for, or a recipient's word.
+    /// There is evidence: a breach, a file that is not the export asked for, or the word of a recipient or the relays.
     Fails,
 }
 
@@ -154,8 +154,17 @@ fn period_fault(export: &Checked, wanted: Period, arrivals: &Arrivals, roster: &
     if !export.period.covers(wanted) {
         return Some(format!("it covers {}, and the audit {wanted}", export.period));
     }
-    let kept_from = export.coverage.and_then(|coverage| coverage.kept_from.or(coverage.whole_from));
-    arrivals.gap(&export.marks, kept_from.unwrap_or(0), claimed(export, wanted), roster)
+    let kept_from = export.coverage.and_then(|coverage| coverage.kept_from.or(coverage.whole_from)).unwrap_or(0);
+    let period = claimed(export, wanted);
+    arrivals.gap(&export.marks, kept_from, period, roster).or_else(|| {
+        let at = export.coverage?.rolled_back_at.filter(|at| *at >= kept_from && period.has_begun_by(*at))?;
+        Some(format!(
+            "on {} the relays knew of a run of its office that its disk lacked. That disk has gone back, or another \
+             machine has its key; export it with --from {}, and use an export from before for the days until then",
+            Day::at(at),
+            Day::after(at)
+        ))
+    })
 }
 
 fn doubts(export: &Checked, wanted: Period) -> Vec<Doubt> {

@@ -56,7 +56,8 @@ pub async fn coverage(api: App, access: Access) -> Result<Json<AuditCoverage>> {
     let unwitnessed_at = unwitnessed_at.map(|at| at.as_secs());
     let whole_from = store_since.zip(kept_from).map(|(store, kept)| store.max(kept));
     let lost_ledgers = store_since.is_none_or(|store| store > kept_from.unwrap_or(0));
-    Ok(Json(AuditCoverage { whole_from, kept_from, lost_ledgers, unwitnessed_at }))
+    let rolled_back_at = roster.rolled_back_at(office);
+    Ok(Json(AuditCoverage { whole_from, kept_from, lost_ledgers, unwitnessed_at, rolled_back_at }))
 }
 
 pub async fn received(api: App, access: Access) -> Result<Json<AuditReceived>> {

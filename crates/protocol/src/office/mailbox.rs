@@ -92,7 +92,8 @@ impl Office {
         if self.roster().store_since(self.id()).is_some() || !self.links.is_member() {
             return None;
         }
-        self.roster().sign_store_since(&self.identity, self.links.network_time(self.now)?.as_secs()).ok()
+        let since = self.links.network_time(self.now)?.as_secs();
+        self.roster().sign_store_since(&self.identity, since, self.claims.has_missed_a_start()).ok()
     }
 
     /// Deals with all that have come from `carrier` and are next in their streams.

@@ -48,6 +48,9 @@ pub(crate) struct Profile {
     /// It may vouch to relays as the anchor, since the profile of this rank.
     #[n(4)]
     pub anchor_since: Option<ProfileRank>,
+    /// The last `store_since` of a store that the relays had shown to be old. It is here so that no rollback undoes it.
+    #[n(5)]
+    pub rolled_back_at: Option<u64>,
 }
 
 /// A time in which an office's group had one member.
@@ -64,6 +67,11 @@ impl Roster {
     /// Whether the office has said so, and no store has claimed an epoch since.
     pub fn has_gained_members(&self, office: OfficeId) -> bool {
         self.profiles.get(office).is_some_and(|held| held.view.outgrown.is_some())
+    }
+
+    /// The Unix time at which the office last went on from a store that its relays had shown to be old.
+    pub fn rolled_back_at(&self, office: OfficeId) -> Option<u64> {
+        self.profiles.get(office)?.view.rolled_back_at
     }
 
     /// Whether the office has said that it gained a member after this.

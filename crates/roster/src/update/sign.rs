@@ -33,9 +33,12 @@ impl Roster {
         })
     }
 
-    /// An office says when its present store took over, in Unix seconds.
-    pub fn sign_store_since(&self, identity: &Identity, since: u64) -> Result<Update, Error> {
-        self.sign_profile(identity, |profile| profile.store_since = Some(since))
+    /// An office says when its present store took over, in Unix seconds, and whether the relays had shown it to be old.
+    pub fn sign_store_since(&self, identity: &Identity, since: u64, was_rolled_back: bool) -> Result<Update, Error> {
+        self.sign_profile(identity, |profile| {
+            profile.store_since = Some(since);
+            profile.rolled_back_at = was_rolled_back.then_some(since).or(profile.rolled_back_at);
+        })
     }
 
     /// An office says that it has gained a member, so that a folder from before does not serve alone.

@@ -33,7 +33,7 @@ pub static UPDATES: LazyLock<Vec<Update>> = LazyLock::new(|| {
     for extreme in [0, u64::MAX] {
         updates.push(roster.sign_epoch(thief, Epoch { number: extreme as u32, id: extreme }).unwrap());
         roster.apply(updates.last().unwrap()).unwrap();
-        updates.push(roster.sign_store_since(thief, extreme).unwrap());
+        updates.push(roster.sign_store_since(thief, extreme, true).unwrap());
         roster.apply(updates.last().unwrap()).unwrap();
         updates.push(roster.sign_outgrown(thief, LoneSpell { group: extreme, next_member: extreme as u16 }).unwrap());
         roster.apply(updates.last().unwrap()).unwrap();

@@ -1,6 +1,6 @@
 # Damaged mail that its sender has lost still says "try later"
 
-**Open.** Found by an independent tester (a model) in 0.7.0, with a check of clients' requests.
+**Fixed in 0.8**, as [Answers that claim too much](../answers-that-claim-too-much.md) tells. This page is as it stood before. Found by an independent tester (a model) in 0.7.0, with a check of clients' requests.
 
 **Promise.** "`damaged` means that it is being fetched again" (docs/api.md).
 

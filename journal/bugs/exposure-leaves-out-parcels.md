@@ -1,6 +1,6 @@
 # A message's `exposure` leaves out its parcels
 
-**Open.** Its script came with c25a5710.
+**Fixed in 0.8**, as [Answers that claim too much](../answers-that-claim-too-much.md) tells. This page is as it stood before. Its script came with c25a5710.
 
 **How it shows.** Mail that left only sealed for a mailbox has no `exposure`. If it also went directly, that counts only the direct sharings. The audit has every parcel's ledger, and each keeps its cap.
 

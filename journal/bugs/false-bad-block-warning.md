@@ -1,6 +1,6 @@
 # A member warns of a bad block that is sound
 
-**Open.** Found by an independent tester (a model) in a record check, and repeated by another.
+**Fixed in 0.8**, as [Answers that claim too much](../answers-that-claim-too-much.md) tells. This page is as it stood before. Found by an independent tester (a model) in a record check, and repeated by another.
 
 **How it shows.** A member logs "a block of `bodies` is bad" soon after a start, with no damage. With its reads slowed by 40 ms while mail was collected and sent, it did so 5 to 10 times a run. All 1,230 bodies read back right.
 

@@ -15,3 +15,5 @@ Recipients' word on the lost mail does not fail it either.
 in running time. Mail that left in the period and was collected a day later leaves the same, and must fail the audit. A date for each span in another table would narrow this, and was not built.
 
 **Test.** `audits/later_loss_fails_an_earlier_audit.py`
+
+**Since 0.8.** See [Answers that claim too much](../answers-that-claim-too-much.md).

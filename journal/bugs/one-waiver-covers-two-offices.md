@@ -9,3 +9,5 @@ Found by a reader of the tests (a model).
 **Cost.** A script that waives all offices at once must name them. [An honest crash still needs the waiver](../roster-proofs.md#an-honest-office-needs-the-waiver).
 
 **Test.** `audits/one_waiver_covers_two_offices.py`
+
+**Since 0.8.** See [Answers that claim too much](../answers-that-claim-too-much.md).

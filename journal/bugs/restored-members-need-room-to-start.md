@@ -13,3 +13,5 @@ Found by an independent tester (a model) in 0.7.0.
 **Limit.** It still needs room for one body and the database's log.
 
 **Test.** `backups/restored_members_need_room_to_start.py`
+
+**Since 0.8.** See [Answers that claim too much](../answers-that-claim-too-much.md).

@@ -10,3 +10,5 @@ The next answer is complete, and has 1,024 unread in an empty inbox. With 4,000 
 **Fix.** Not attempted. If the index still holds too much when that walk ends, it could walk again from the newest message, and call the answer incomplete until then.
 
 **Test.** `page/unread_after_a_half_indexed_burst.py`, expected to fail.
+
+**Since 0.8.** See [Answers that claim too much](../answers-that-claim-too-much.md).

@@ -19,3 +19,5 @@ That left a restarted sender wrong for 30 minutes (`restarted_sender_reads_other
 `an_office_that_is_upgraded_and_switched_off_soon_stops_reading_as_another_version` shows that with scripted relays, and is expected to fail.
 
 **Tests.** `upgraded_office_never_publishes.py`, `upgraded_office_reads_other_version.py`
+
+**Since 0.8.** See [Answers that claim too much](../answers-that-claim-too-much.md).

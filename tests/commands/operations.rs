@@ -39,6 +39,13 @@ fn ledgers_outlive_their_messages_and_are_checked_offline() {
         [json!({ "splitmesh_audit": 1, "network": lines[0]["network"] }), lines[1].clone(), json!({ "ledgers": 1 })];
     check(&joined(&released), &roster).fails_with("--allow-unsigned");
     run(splitmesh().args(["audit", "check", &export, "--allow-unsigned", "--roster", &roster]), b"").ok();
+    let mut damaged = released.clone();
+    damaged[1]["ledger"] = Value::Null;
+    fs::write(&export, joined(&damaged)).unwrap();
+    let report =
+        run(splitmesh().args(["audit", "check", &export, "--allow-unsigned", "--json", "--roster", &roster]), b"");
+    let report = report.code(5).json();
+    assert_eq!(json!([report["breaches"], report["exports"][0]["doubts"][0]["cause"]]), json!([[], "damaged"]));
     let stranger = Network::up(1, 0);
     check(&text, &stranger.path("roster")).fails_with("another network");
 

@@ -1,5 +1,5 @@
-"""A new office first runs with no link, sends nothing, and is stopped with SIGTERM. It then starts with its links. No relay
-remembers it, so the audit cannot tell. It must not fail the office, nor say that it has crashed.
+"""A new office first runs with no link, sends nothing, and is stopped with SIGTERM. It then starts with its links. No
+relay remembers it, so the audit cannot tell. It must not fail the office, nor say that it has crashed.
 
 --control: its first run has links, and it passes.
 """

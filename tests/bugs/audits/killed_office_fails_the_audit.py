@@ -27,7 +27,9 @@ def test():
         return cli("audit", "check", "export", "--roster", "roster", show=True)
 
     if CONTROL:
-        return None if within(lambda: check().returncode == 0, 10, 1) else "an office that stopped cleanly does not pass"
+        return (
+            None if within(lambda: check().returncode == 0, 10, 1) else "an office that stopped cleanly does not pass"
+        )
     time.sleep(5)  # An export that is made before the relays have answered is in doubt anyway.
     done = check()
     days.add(time.strftime("%F", time.gmtime()))

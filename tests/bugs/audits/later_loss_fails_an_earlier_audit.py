@@ -1,4 +1,5 @@
-"""All history is lost, so nothing says when the lost mail was accepted, and the audit cannot tell. See rig/later_loss.py."""
+"""All history is lost, so nothing says when the lost mail was accepted, and the audit cannot tell. See
+rig/later_loss.py."""
 
 from rig.disks import root_page, zero_database
 from rig.later_loss import wrong_verdict

@@ -1,5 +1,5 @@
-"""Two of three offices start with no witnesses. The auditor may know why for only one, so the report must name each, and
-not the third. An altered export beside theirs must still fail the audit.
+"""Two of three offices start with no witnesses. The auditor may know why for only one, so the report must name each,
+and not the third. An altered export beside theirs must still fail the audit.
 
 --control: only one crashes.
 """

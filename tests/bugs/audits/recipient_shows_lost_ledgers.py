@@ -1,7 +1,6 @@
-"""A snapshot rolls a sender back, and the relays have forgotten it, as those do that are replaced.
-Its recipient is off. By itself its export must be in doubt for that day, and pass for later days. It must fail when it is
-checked with the recipient's.
-An export that was made before some mail left must pass too.
+"""A snapshot rolls a sender back, and the relays have forgotten it, as those do that are replaced. Its recipient is
+off. By itself its export must be in doubt for that day, and pass for later days. It must fail when it is checked with
+the recipient's. An export that was made before some mail left must pass too.
 
 --control: the sender only restarts.
 """

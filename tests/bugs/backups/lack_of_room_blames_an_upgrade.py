@@ -1,5 +1,5 @@
-"""A backup of members is restored, and the disk then fills before the first start, which must move the bodies. The error
-must name the lack of room, and no upgrade. With room, the office must start and have its mail.
+"""A backup of members is restored, and the disk then fills before the first start, which must move the bodies. The
+error must name the lack of room, and no upgrade. With room, the office must start and have its mail.
 
 --control: the disk does not fill.
 """

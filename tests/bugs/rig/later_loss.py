@@ -1,5 +1,6 @@
 """An office sends nothing on one day, and 300 notes on the next, of whose history some is then lost. The first day
-lacks nothing, so its audit must not fail. If what is left dates the loss, only the second day is in doubt (docs/store.md).
+lacks nothing, so its audit must not fail. If what is left dates the loss, only the second day is in doubt
+(docs/store.md).
 
 --control: nothing is damaged.
 """

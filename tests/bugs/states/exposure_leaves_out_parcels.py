@@ -1,5 +1,6 @@
-"""`exposure` must count every sharing of a message, also those of the parcels which took it to a mailbox. So it must for a
-note and for a file of two pieces: while they are held, once they are packed into the history, and after a restart.
+"""`exposure` must count every sharing of a message, also those of the parcels which took it to a mailbox. So it must
+for a note and for a file of two pieces: while they are held, once they are packed into the history, and after a
+restart.
 
 --control: their recipient is on, so they go directly.
 """

@@ -1,6 +1,6 @@
-"""An office is upgraded before its relays, and its mail must wait as `other_version`. The relays are then upgraded before
-its recipient, of which it knows only that it does not answer. `doctor` must blame the version only in the first case, and
-the mail must arrive once all are upgraded. --control: all go at once.
+"""An office is upgraded before its relays, and its mail must wait as `other_version`. The relays are then upgraded
+before its recipient, of which it knows only that it does not answer. `doctor` must blame the version only in the first
+case, and the mail must arrive once all are upgraded. --control: all go at once.
 """
 
 from rig.network import Network

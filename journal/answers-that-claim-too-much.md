@@ -1,0 +1,54 @@
+# Answers that claim more than is known
+
+Ten known issues of 0.7 had one cause: the product had two answers where the facts allow three, or repeated as fact what had only once been true. An independent tester (a model) grouped them.
+Each script below was seen to fail on 0.7.
+
+## The audit
+
+**Problem.** An export passed or failed. An office that was killed, moved, off for days or first run with no link failed, because [a snapshot leaves the same disk](unwitnessed.md). So auditors
+added `--allow-unwitnessed`, and with it a true rollback of that office exited 0. Lost history also failed the days before it.
+
+| option | outcome |
+| --- | --- |
+| Pass an office that has only crashed | No design can: its disk and its relays' memory are those of a rollback. The first draft of `first_run_with_no_link_fails_the_audit` asked for a pass, and was wrong for the same reason. |
+| Keep the waiver beside a third verdict | It would still turn a doubt into exit 0. Deleted. |
+| Every gap is "cannot tell", and only a breach, an alteration or a recipient's word fails | Built first. A rollback that the relays had noticed, and that the office had logged, then exited 5 by itself, where 0.7 exited 1. |
+| Every new epoch still fails | A move to another disk claims an epoch just as a rollback does, so honest offices would go on failing. |
+| The same as the third, and the relays' word fails too | Chosen. |
+
+The relays' word lived only in the process that heard it. The store's header is the first field of a row, so it cannot grow without a conversion, and the next rollback would undo it anyway. It went into the office's
+profile in the roster, as an optional field beside `store_since`: no new command, and a restore keeps it. If the office dies between the notice and the signature, the audit says "cannot tell".
+
+**Two things that the third verdict uncovered.**
+
+- Recipients' word was ignored for the time before an office's store took over, since such an export failed anyway. With that now only a doubt, a restore that had provably lost a ledger would have exited 5.
+  The word now counts back to `kept_from`, when ledgers last expired. Counting it back for ever would blame a moved office for ledgers that had only aged.
+- A ledger that its office could not read was listed as a `BREACH`. It is now a doubt.
+
+Damage that an office admits to is a doubt too, also when a recipient has that mail: nothing went back, and nothing shows a breach.
+
+**The waiver's users.** Scripts gave it to look past `unwitnessed`. Each doubt now has a `cause`, so they ask for the exact set of causes, which is stricter than an exit code.
+
+## `exposure` of sealed copies
+
+A parcel is a message of its own, and its original named it only until it was held.
+
+| option | outcome |
+| --- | --- |
+| Say only that there are sealed copies | The number that a sender wants would still be missing. |
+| Note the parcel when it is keyed | The original may have settled by then, and would never learn of it. |
+| Note it whenever the original's row is written as `Deposited` | Chosen. It costs no read or write, and one byte in a row with none. The history has a column that a block leaves out if it is empty. |
+
+The top figures are those of the first direct sharing, if there is one, so they are what 0.7 showed wherever it showed any. Showing the earliest sharing instead would have kept them constant, for one more stored flag. `sealed` says
+how many sharings are parcels. Copies that 0.7 sealed stay uncounted, and a parcel's ledger can expire before its message.
+
+## The rest
+
+| claim | change | why not more |
+| --- | --- | --- |
+| `other_version`, for 15 minutes after an office was upgraded | Relays no longer speak of offices, and such mail reads `recipient_unreachable`. | [Three fixes](bugs/upgraded-office-never-publishes.md) had each narrowed it, and no relay can know that an office which is off has been upgraded. The frame still parses, or relays of 0.7 would count as sending junk. |
+| Damaged mail "is being fetched again" | It "comes again only if its sender still has it". | A restored sender does not know the message, so it has nothing to answer with. |
+| 1,024 unread in an empty inbox | After an incomplete answer, an index that holds too much walks once more from the newest, and answers `indexing` meanwhile. | Walking until the counts agree never ends while a program collects, and the page asks again at once while it reads `indexing`. |
+| "A block of `bodies` is bad" | Only the thread that gives out the space warns, as it writes the block again. | A reader cannot know that its row is stale. It also blamed its own disk for another member's copy. |
+| Any lack of room at a start blamed an upgrade | It names the lack of room. An upgrade says its own need. | |
+| `doctor`: "none on port 443" | "no answer on port 443 (3 tried)". | Trying every second address would double the handshakes on a satellite link. |

@@ -299,7 +299,8 @@ fn a_rebooted_member_says_whom_it_waits_for_and_replacing_that_one_ends_the_wait
 
     let out = group.network.path("fourth");
     members[1].run(&["member", "replace", "9", "--out", &out]).fails_with("there is no member 9");
-    let fourth = new_member(&members[1], &["replace", "3", "--address", &free_address()], &out);
+    assert!(said.contains("--lose-mail"), "{said}");
+    let fourth = new_member(&members[1], &["replace", "3", "--address", &free_address(), "--lose-mail"], &out);
     let _running = fourth.spawn();
     wait_until_serving(&members[0], 3);
     assert_inbox(std::slice::from_ref(&fourth), &received);

@@ -23,6 +23,8 @@ pub struct Commit<'a> {
     pub(crate) now: Time,
     /// Of the command in hand, since 1970.
     pub(crate) date: Time,
+    pub(crate) slept: Time,
+    pub(crate) heard_time: Option<Time>,
     /// For a member: who holds copies, what it has changed in the catalog, and the content of the entry in hand.
     pub(crate) members: Members,
     pub(crate) events: Vec<Event>,
@@ -105,7 +107,9 @@ impl Store {
         Ok(Commit {
             totals: self.totals,
             now: self.now(),
+            slept: if self.is_replica() { Time::ZERO } else { self.clock.slept() },
             date: Time::ZERO,
+            heard_time: None,
             members: self.members.clone(),
             events: Vec::new(),
             staged: Staged::default(),
@@ -148,6 +152,7 @@ impl Commit<'_> {
     pub(crate) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {
         self.repeated_bodies =
             if self.store.is_replica() { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
+        store::update_clock(self, &context)?;
         self.date = self.totals.header.date(self.now, context.wall_clock);
         store::apply(self, &context, command).inspect(|changes| self.note_answers(changes))
     }
@@ -162,9 +167,16 @@ impl Commit<'_> {
             office: self.totals.owner.office,
             incarnation: self.incarnation(),
             now: self.now,
+            slept: self.slept,
+            heard_time: self.heard_time,
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             limits: self.store.limits.outbox,
         }
+    }
+
+    /// As [`Context::heard_time`], for the commands from here on. It must be from before the commit began.
+    pub fn hear_time(&mut self, network_time: Option<Time>) {
+        self.heard_time = network_time;
     }
 
     /// From here on it refuses new messages and documents, for this reason. Repeats are still answered.

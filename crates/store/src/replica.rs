@@ -99,7 +99,7 @@ impl Commit<'_> {
 
     /// `now` is the log's running time.
     pub fn begin_entry(&mut self, now: Time) {
-        self.now = now;
+        (self.now, self.heard_time) = (now, None);
     }
 
     /// Does nothing if that incarnation is the living one.

@@ -255,7 +255,8 @@ impl Survey {
                     ("other_version", UPGRADE_ALL.into())
                 }
                 (Phase::Waiting, absent) => {
-                    ("waiting_for_member", absent.iter().map(|&id| declare_dead(id)).collect::<Vec<_>>().join(" ; "))
+                    let steps = absent.iter().map(|&id| declare_dead(id)).collect::<Vec<_>>().join(" ; ");
+                    ("waiting_for_member", format!("{steps} ; that needs --lose-mail while most voters are away or waiting"))
                 }
                 (Phase::CutOff, _) if self.zone_sizes().len() == 2 => ("no_majority", zones::REMAKE_A_ZONE.into()),
                 (Phase::CutOff, _) => {

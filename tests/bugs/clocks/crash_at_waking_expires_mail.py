@@ -1,4 +1,3 @@
-# Expected to fail at times: mail with a deadline of a day reads
 """No deadline passes early, whatever clocks, pauses and jammers do (docs/promises.md).
 
 A laptop has mail for an office that is off. Its hardware clock adds two days to a short sleep. It wakes to a waiting

@@ -1,4 +1,3 @@
-# Expected to fail: the repeat is a second message
 """A repeat under the same key gives no second message until 24 hours after the first has settled (docs/api.md), also
 when clocks are wrong (docs/promises.md).
 

@@ -1,4 +1,3 @@
-# Expected to fail at times: `received_at` is 9 days ahead
 """Dates go by network time (docs/internals/relays.md), and the promises hold "when clocks are wrong".
 
 A note comes while a laptop sleeps, and its hardware clock adds nine days to that sleep. Its line has a round trip of

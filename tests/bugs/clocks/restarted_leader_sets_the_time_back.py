@@ -1,8 +1,7 @@
-# Expected to fail at times: `after_ms.collected` is
 """`after_ms` is the time from a message's acceptance until its office learnt of each step (openapi.json).
 
 The leader of three members is killed while the others are paused. It is back 8 s later, and usually leads again.
-A report from before is then collected.
+It is given a note as soon as it answers, and a report from before is then collected.
 
 --control: the leader is only paused too.
 """
@@ -34,6 +33,10 @@ def test():
     time.sleep(1)
     for member in net.members:
         member.signal(SIGCONT)
+    asked = time.time()
+    note = until(lambda: leader.try_send(other, b"a note"), 120, "the leader accepts nothing", 0.005)
+    if (early := asked - leader.message(note)["accepted_at"]) > 2:
+        return f"the first note's `accepted_at` is {early:.0f} s before it was sent"
     net.ready()
 
     age = time.monotonic() - accepted

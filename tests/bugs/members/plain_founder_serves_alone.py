@@ -41,7 +41,7 @@ def test():
         if not within(lambda: net.processes["HQ"].poll() is not None, 60):
             return f"the founder serves alone, and gives {send('HQ')} for the key of {first}"
         need("member replace 1" in Path("HQ.log").read_text(), "it ended for another reason")
-        replace = "member", "replace", "1", "--dir", "HQ2", "--out", "new", "--api", net.address()
+        replace = "member", "replace", "1", "--dir", "HQ2", "--out", "new", "--api", net.address(), "--lose-mail"
         until(lambda: net.cli(*replace, must=False, timeout=200).returncode == 0, 120, "it is not replaced")
     if (again := within(lambda: send("HQ2"), 60)) != first:
         return f"the members give {again} for the key of {first}"

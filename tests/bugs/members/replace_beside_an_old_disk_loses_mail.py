@@ -1,4 +1,3 @@
-# Expected to fail: accepted mail is lost
 """docs/members.md: "`replace` and `remove` refuse a dead member that may have such a copy", the only one of some mail.
 
 Members 2 and 3 accept a message while 1 is off. Then 2's disk goes back, and 3 is off with a sound one. `member list`

@@ -1,7 +1,7 @@
 # Takes minutes.
-"""Member 3's machine is gone, and member 2 has restarted and waits. `member replace 3` makes member 1 restart by
-itself. If that is slow, the command is refused and makes no folder. Member 3 is removed all the same, so the repeat
-is refused too.
+"""Member 3's machine is gone, and member 2 has restarted and waits. `member replace 3 --lose-mail` makes member 1
+restart by itself. If that is slow, the command is refused and makes no folder. Member 3 is removed all the same, so the
+repeat is refused too.
 
 Member 3 is silent (stopped, as a machine without power is). Member 1 is paused for 4 s when it logs that it starts
 again. It is a race, so this tries up to eight times. --control: member 1 is not paused.
@@ -46,7 +46,7 @@ def attempt(net, members, delay):
     pauser.start()
 
     def replace():
-        return cli("member", "replace", 3, "--dir", second.dir, "--out", net.home / f"new-{delay}")
+        return cli("member", "replace", 3, "--dir", second.dir, "--out", net.home / f"new-{delay}", "--lose-mail")
 
     result = replace()
     ended.set()

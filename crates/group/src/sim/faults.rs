@@ -331,7 +331,7 @@ impl Nemesis {
         if !matches!(fault, Add) {
             world.computer(site).is_leaving = true;
             let member = world.computer(site).seat.member;
-            while world.operator().remove(member, false).await.is_err() {
+            while self.remove_as_advised(member).await.is_err() {
                 pause(100..=500).await;
             }
             world.computer(site).is_member = false;
@@ -350,6 +350,16 @@ impl Nemesis {
         }
     }
 
+    /// Voters that wait after a restart cannot vouch for their disks. The checker still allows no loss.
+    async fn remove_as_advised(&self, member: u16) -> crate::Result<()> {
+        match self.world.operator().remove(member, false).await {
+            Err(refusal) if refusal.to_string().contains("an old disk") => {
+                self.world.operator().remove(member, true).await
+            }
+            outcome => outcome,
+        }
+    }
+
     /// An `add` that failed may have been logged. After most voters restart they wait for that member, and say so.
     async fn remove_the_half_added(&self, address: &str) {
         pause(100..=500).await;
@@ -357,7 +367,7 @@ impl Nemesis {
         let mut members = statuses.iter().flat_map(|status| &status.members);
         let Some(id) = members.find(|member| member.address == address).map(|member| member.id) else { return };
         if statuses.iter().any(|status| status.phase == Phase::Polling { waiting_for: vec![id] }) {
-            _ = self.world.operator().remove(id, false).await;
+            _ = self.remove_as_advised(id).await;
         }
     }
 }

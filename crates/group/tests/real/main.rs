@@ -59,10 +59,8 @@ async fn a_reboot_waits_for_a_dead_member_until_it_is_replaced() {
     machines[1].until(|status| status.phase == Phase::Polling { waiting_for: vec![2] }).await;
     assert_eq!(machines[1].operate(admin::list).await.unwrap().len(), 2);
 
-    let seat = machines[1]
-        .operate(|seat, connector| admin::replace(seat, connector, 2, &free_address(), false))
-        .await
-        .unwrap();
+    let seat =
+        machines[1].operate(|seat, connector| admin::replace(seat, connector, 2, &free_address(), true)).await.unwrap();
     assert_eq!(seat.member, 3);
     let mut new = Machine::new(seat, machines[0].config.connector.clone());
     new.start();

@@ -71,6 +71,8 @@ pub struct Context {
     pub starts: u32,
     pub started_at: Nanos,
     pub clock_at_start: Time,
+    /// How much of its clock's time in this start was sleep, truly or not.
+    pub slept: Time,
     /// How far ahead its wall clock is.
     pub skew_ms: i64,
     pub reports: Vec<(Nanos, Report)>,
@@ -82,7 +84,19 @@ pub struct Context {
 impl Context {
     pub fn new(random: fastrand::Rng, tracing: bool) -> Self {
         let (events, starts, started_at, clock_at_start, skew_ms, reports, posted) = Default::default();
-        Self { events, random, crash: None, starts, started_at, clock_at_start, skew_ms, reports, posted, tracing }
+        Self {
+            events,
+            random,
+            crash: None,
+            starts,
+            started_at,
+            clock_at_start,
+            slept: Time::ZERO,
+            skew_ms,
+            reports,
+            posted,
+            tracing,
+        }
     }
 
     pub fn now(&self) -> Nanos {
@@ -96,6 +110,11 @@ impl Context {
 
     pub fn clock(&self) -> Time {
         self.clock_at(self.now())
+    }
+
+    /// What its store goes by.
+    pub fn running_time(&self) -> Time {
+        self.clock() - self.slept
     }
 
     pub fn wall_clock(&self) -> Duration {

@@ -301,6 +301,9 @@ impl Host {
         if self.paused {
             return Ok(());
         }
+        if let Role::Office(node) = &mut self.role {
+            node.tell_store_time(&self.context);
+        }
         let sleep = self.role.machine().map(|machine| nanos(machine.advance(now).saturating_sub(now)));
         match &mut self.role {
             Role::Office(node) => node.take_tasks(&mut self.context)?,

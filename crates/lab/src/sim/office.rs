@@ -191,7 +191,9 @@ impl Process {
         store::Context {
             office,
             incarnation: self.incarnation,
-            now: context.clock(),
+            now: context.running_time(),
+            slept: context.slept,
+            heard_time: if let Audience::Office(office) = &self.audience { office.heard_time() } else { None },
             wall_clock: context.wall_clock(),
             limits: UNLIMITED,
         }
@@ -286,7 +288,7 @@ impl OfficeNode {
             )),
             Some(_) => Audience::Members(Box::new(Log::new(roster))),
         };
-        context.clock_at_start = self.disk.running_time;
+        (context.clock_at_start, context.slept) = (self.disk.running_time, Default::default());
         if !self.is_twin {
             context.report(report);
         }
@@ -333,7 +335,7 @@ impl OfficeNode {
         }
         self.commit(context, kept);
         self.process = None;
-        self.real_store.iter_mut().for_each(|real| real.close(context.clock(), cleanly));
+        self.real_store.iter_mut().for_each(|real| real.close(context.running_time(), cleanly));
         if let (id, false) = (self.id, cleanly || self.is_twin) {
             context.report(move |checker| checker.crashed(id));
         }
@@ -429,9 +431,15 @@ impl OfficeNode {
         Ok(())
     }
 
+    pub fn tell_store_time(&mut self, context: &Context) {
+        if let Some(Process { audience: Audience::Office(office), .. }) = &mut self.process {
+            office.on_store_time(context.clock(), context.running_time());
+        }
+    }
+
     fn keep_up(&mut self, context: &mut Context) {
         let real = self.real_store.as_mut().filter(|_| !self.faults.disk_full);
-        if let Some(due_in) = real.and_then(|real| real.keep_up(context.clock())) {
+        if let Some(due_in) = real.and_then(|real| real.keep_up(context.running_time())) {
             context.events.after(nanos(due_in), Event::Office(context.starts, OfficeEvent::Upkeep));
         }
         self.tell_limits(context);
@@ -462,7 +470,7 @@ impl OfficeNode {
         (disk.tables.most_outbox_bytes, disk.tables.is_full) =
             (self.faults.outbox_room, self.faults.outbox_room.is_some());
         if !self.faults.disk_full {
-            disk.running_time = context.clock();
+            disk.running_time = context.running_time();
         }
         let (store, mut for_real_store) = (process.store_context(self.id, context), Vec::new());
         let apply = |operation| match operation {

@@ -102,6 +102,7 @@ fn run(Case { fault, absence, outlasts_deadline }: Case) {
             _ => true,
         })));
     }
+    let mut left_at = sim.now();
     sim.run_for(minutes(1));
     if absence == Absence::AcceptedWithNoLink {
         act(&mut sim, [Action::Cut(office(SENDER))]);
@@ -114,6 +115,7 @@ fn run(Case { fault, absence, outlasts_deadline }: Case) {
         act(&mut sim, [Action::Stop(office(SENDER))]);
     } else {
         act(&mut sim, (absence != Absence::AcceptedWithNoLink).then(|| leave(office(SENDER))));
+        left_at = sim.now();
         sim.run_for(seconds(10));
         act(&mut sim, [Action::Start(office(RECIPIENT))]);
     }
@@ -131,8 +133,10 @@ fn run(Case { fault, absence, outlasts_deadline }: Case) {
         Fault::FarLine { .. } => {}
     }
     act(&mut sim, later_relays.iter().copied().map(Action::Pause));
-    if absence != Absence::AcceptedWithNoLink {
-        act(&mut sim, [if sleeps { Action::Resume(office(tested)) } else { Action::Start(office(tested)) }]);
+    if sleeps {
+        sim.wake(Node::Office(tested), sim.now() - left_at).unwrap();
+    } else if absence != Absence::AcceptedWithNoLink {
+        act(&mut sim, [Action::Start(office(tested))]);
     }
     if let Fault::MiscountedSleep { minutes: extra, then_restarts } = fault {
         watch(&mut sim, seconds(2));

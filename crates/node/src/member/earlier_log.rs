@@ -42,9 +42,10 @@ fn translate(entry: &[u8], headroom: &mut Headroom) -> Option<Bytes> {
         return None;
     };
     headroom.surely_fits(&action, &blobs, limits).then_some(())?;
-    let proposal = action
-        .translate()
-        .map(|action| proposal::Proposal { wall_clock, limits, action, slots, is_of_earlier_version: true }.encode());
+    let proposal = action.translate().map(|action| {
+        proposal::Proposal { wall_clock, limits, action, slots, is_of_earlier_version: true, network_time: None }
+            .encode()
+    });
     Some([manifest, &proposal.unwrap_or_default()].concat().into())
 }
 

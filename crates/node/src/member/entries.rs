@@ -199,6 +199,7 @@ impl Effects {
     ) -> Result<Answer> {
         let (context, from, is_own) =
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
+        commit.hear_time(proposal.network_time);
         let mut apply = |commit: &mut Commit, command: &Command, shard_map: &ShardMap| {
             let mut changes = commit.apply_logged(context, command)?;
             replica.shared.waiters.fill_in_content(ticket, &mut changes, |order| commit.slot_of_outgoing(order));

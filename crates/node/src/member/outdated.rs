@@ -41,8 +41,8 @@ pub fn refuse_if_outdated(data: &Path, is_member: bool) -> Result<()> {
         ),
         true => bail!(
             "this folder was put back from an old copy, made before the office gained members. Keep it elsewhere, and \
-             run `splitmesh member replace 1` at another member: applications must then send again what the office does \
-             not list. The lines above name the mail that this folder has not sent, and `splitmesh member unsent` saves \
+             run `splitmesh member replace 1` at another member, with --lose-mail if it asks: applications must then \
+             send again what the office does not list. The lines above name the mail that this folder has not sent, and `splitmesh member unsent` saves \
              it. If no other member is left, delete {mark} and start it again"
         ),
     }

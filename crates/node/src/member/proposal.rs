@@ -16,6 +16,9 @@ pub struct Proposal {
     pub action: Action,
     pub slots: Vec<Slot>,
     pub is_of_earlier_version: bool,
+    /// As its member last heard it. The log's own time can have lost an outage.
+    #[serde(deserialize_with = "splitmesh_protocol::store::added::or_default")]
+    pub network_time: Option<Time>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,7 +58,12 @@ impl Proposal {
             action,
             slots,
             is_of_earlier_version: false,
+            network_time: None,
         }
+    }
+
+    pub fn at(self, network_time: Option<Time>) -> Self {
+        Self { network_time, ..self }
     }
 
     pub fn without_room(mut self) -> Self {

@@ -52,11 +52,11 @@ impl Proposer {
                         (chain.bytes, chain.count) = (chain.bytes + command.content_len(), chain.count + 1);
                         chain.commands.push(command);
                         if chain.bytes >= ENTRY_BYTES {
-                            self.propose_commands(&mut chain, sealer)?;
+                            self.propose_commands(&mut chain, sealer, signals)?;
                         }
                     }
                     Request::MapVersion(number) => {
-                        self.propose_commands(&mut chain, sealer)?;
+                        self.propose_commands(&mut chain, sealer, signals)?;
                         chain.map_version = number;
                     }
                     Request::Load(load) => loader.submit(load),
@@ -66,10 +66,10 @@ impl Proposer {
                         self.shared.propose_aside(Action::Client { operation, provided: Vec::new(), has_room: true });
                     }
                     Request::Mend(worn) => self.shared.copies.holding.mend(worn),
-                    Request::Stop { .. } => return self.propose_commands(&mut chain, sealer),
+                    Request::Stop { .. } => return self.propose_commands(&mut chain, sealer, signals),
                 }
             }
-            self.propose_commands(&mut chain, sealer)?;
+            self.propose_commands(&mut chain, sealer, signals)?;
         }
         Ok(())
     }
@@ -97,7 +97,7 @@ impl Proposer {
         Ok(contents.into_iter().map(|content| content.filter(|_| !readers.is_empty())).collect())
     }
 
-    fn propose_commands(&self, chain: &mut Chain, sealer: &Sealer) -> io::Result<()> {
+    fn propose_commands(&self, chain: &mut Chain, sealer: &Sealer, signals: &Signals) -> io::Result<()> {
         if chain.commands.is_empty() {
             return Ok(());
         }
@@ -111,11 +111,14 @@ impl Proposer {
         }
         let without_room = without_room.finish(|slots| {
             let commands = commands.clone();
-            Proposal::new(self.limits(), Action::CommandsWithoutRoom { map_version, commands }, slots).encode()
+            Proposal::new(self.limits(), Action::CommandsWithoutRoom { map_version, commands }, slots)
+                .at(signals.network_time())
+                .encode()
         });
         let frees_disk = |command: &&Command| command.frees_spares().is_some();
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
-        let entry = Proposal::new(self.limits(), Action::Commands { map_version, commands }, staging.slots).encode();
+        let proposal = Proposal::new(self.limits(), Action::Commands { map_version, commands }, staging.slots);
+        let entry = proposal.at(signals.network_time()).encode();
         let ticket = self.shared.waiters.ticket(Some(Proposed::Office { commands: chain.count, contents }));
         self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes, without_room });
         if !settlements.is_empty() {
@@ -148,7 +151,8 @@ impl Proposer {
         };
         staging.writes.iter_mut().for_each(|write| write.leaves_room = keys);
         let proposal =
-            Proposal::new(self.limits(), Action::Client { operation, provided, has_room: true }, staging.slots);
+            Proposal::new(self.limits(), Action::Client { operation, provided, has_room: true }, staging.slots)
+                .at(signals.network_time());
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
         let ticket = self.shared.waiters.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
         self.shared.writing.submit(Job::new(ticket, Kind::Request, entry, staging.writes));

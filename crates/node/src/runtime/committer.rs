@@ -237,7 +237,9 @@ impl Committer {
 
     /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
     fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&Stall>) -> Result<()> {
+        let network_time = self.signals.network_time();
         let (mut commit, mut applier, mut answers) = (self.store.begin()?, Applier::default(), Vec::new());
+        commit.hear_time(network_time);
         commit.stall(stall.map(|stall| &*stall.cause));
         let marks: Vec<_> = self.damaged.iter().copied().map(Command::MarkDamaged).collect();
         for command in marks.iter().chain(self.commands.range(..commands)) {

@@ -80,6 +80,8 @@ pub struct Signals {
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
     pub restart: Mutex<Option<Option<Seat>>>,
     pub outcomes: Outcomes,
+    /// When the office last took a turn, and the time since 1970 that it then had from its relays.
+    network_time: Mutex<Option<(Instant, Duration)>>,
     /// When and why the disk last made it refuse a message, unless one has been accepted since.
     disk_refusal: Mutex<Option<(Instant, Stall)>>,
     /// One channel a message, so that a commit wakes only the clients that it concerns.
@@ -108,9 +110,19 @@ impl Signals {
             may_hold_commands: AtomicBool::new(false),
             restart: Mutex::default(),
             outcomes: Outcomes::default(),
+            network_time: Mutex::default(),
             disk_refusal: Mutex::default(),
             watched: Mutex::default(),
         }
+    }
+
+    pub fn note_network_time(&self, time: Option<Duration>) {
+        *self.network_time.lock() = time.map(|time| (Instant::now(), time));
+    }
+
+    /// It leaves out any sleep since the office's last turn, so it can only be behind.
+    pub fn network_time(&self) -> Option<Duration> {
+        self.network_time.lock().map(|(at, time)| time + at.elapsed())
     }
 
     pub fn note_usage(&self, store: &Store) {

@@ -41,11 +41,8 @@ pub(crate) struct NetworkTime {
     pub rechecked_at: Time,
     /// When the last of the relays that are far ahead of the median became so.
     alarmed_at: Time,
-    /// The office's last turn, and when its next was due.
-    turn: Option<(Time, Time)>,
+    turn_due_at: Option<Time>,
     woke_at: Time,
-    /// How much of its running time may have been sleep.
-    pub slept: Time,
 }
 
 /// Whether the median is behind, as after a pause of the whole machine.
@@ -81,22 +78,21 @@ struct Inquiry {
 impl NetworkTime {
     /// Call before anything else at a new `now`. Nothing that it has heard is carried across a sleep.
     pub fn notice_sleep(&mut self, now: Time) {
-        if let Some((last, _)) = self.turn.filter(|_| self.has_slept_by(now)) {
-            self.slept += now - last;
+        if self.has_slept_by(now) {
             self.forget(now);
         }
     }
 
     pub fn forget(&mut self, now: Time) {
-        *self = Self { slept: self.slept, rechecked_at: self.rechecked_at, woke_at: now, ..Self::default() };
+        *self = Self { rechecked_at: self.rechecked_at, woke_at: now, ..Self::default() };
     }
 
-    pub fn on_turn(&mut self, now: Time, next: Time) {
-        self.turn = Some((now, next));
+    pub fn on_turn(&mut self, next: Time) {
+        self.turn_due_at = Some(next);
     }
 
     fn has_slept_by(&self, now: Time) -> bool {
-        self.turn.is_some_and(|(_, next)| now > next.saturating_add(LATE_TURN))
+        self.turn_due_at.is_some_and(|next| now > next.saturating_add(LATE_TURN))
     }
 
     pub fn note(&mut self, now: Time, relay: Slot, clock_ms: u64, fresh_for: Time, rules: &Rules) {
@@ -211,6 +207,10 @@ impl NetworkTime {
         };
         // Deadlines pass by the standing median, so a date must not be behind that.
         inquiry.latest = latest.map(|latest| Duration::from_millis(latest.max(expected.unwrap_or(0)).max(0) as u64));
+    }
+
+    pub fn has_inquiry(&self) -> bool {
+        self.inquiry.is_some()
     }
 
     pub fn latest_time_of_inquiry(&self) -> Option<Duration> {

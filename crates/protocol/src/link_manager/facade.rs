@@ -79,7 +79,7 @@ impl LinkManager {
         let is_unfinished = !self.links.events.is_empty() || self.changes != Default::default();
         self.handle_events(now);
         let next = if is_unfinished { now } else { due.min(self.due()).max(now) };
-        self.guards.clock.on_turn(now, next);
+        self.guards.clock.on_turn(next);
         next
     }
 
@@ -248,6 +248,11 @@ impl LinkManager {
         self.guards.clock.begin_inquiry(now);
     }
 
+    /// It is forgotten with the relays' readings.
+    pub fn has_time_inquiry(&self) -> bool {
+        self.guards.clock.has_inquiry()
+    }
+
     pub fn latest_time_of_inquiry(&self) -> Option<Duration> {
         self.guards.clock.latest_time_of_inquiry()
     }
@@ -266,13 +271,7 @@ impl LinkManager {
         self.ping_for_the_time(now, self.guards.clock.answers_lacking(self.jammers()) + 1, NetworkTime::has_answered);
     }
 
-    /// How much of its running time may have been sleep, and so miscounted.
-    pub fn time_slept(&self) -> Time {
-        self.guards.clock.slept
-    }
-
     pub fn forget_time(&mut self, now: Time) {
-        self.guards.clock.notice_sleep(now);
         self.guards.clock.forget(now);
     }
 

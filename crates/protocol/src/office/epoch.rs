@@ -122,13 +122,13 @@ impl Claims {
     pub fn awaited_until(
         &self,
         now: Time,
-        may_meet_twin: bool,
+        needs_relays: bool,
         links: &LinkManager,
         tuning: &OfficeTuning,
     ) -> Option<Time> {
         let patience = if links.outnumber_jammers() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
-        let may_meet_twin = may_meet_twin || self.is_lone_member && !self.has_heard_relays;
-        Some(self.started_at + patience).filter(|until| (self.is_unclaimed() || may_meet_twin) && now < *until)
+        let needs_relays = needs_relays || self.is_lone_member && !self.has_heard_relays;
+        Some(self.started_at + patience).filter(|until| (self.is_unclaimed() || needs_relays) && now < *until)
     }
 
     fn is_unclaimed(&self) -> bool {

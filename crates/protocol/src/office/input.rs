@@ -190,7 +190,7 @@ impl Office {
         self.links.is_standing_down()
     }
 
-    /// New mail should wait a moment, for the relays to show any twin, or to hold the epoch of a new or restored store.
+    /// New mail should wait a moment, for the relays to show any twin, tell a member the time, or hold the epoch of a new or restored store.
     pub fn awaits_epoch(&self) -> bool {
         self.relays_awaited_until().is_some() && !self.is_standing_down()
     }
@@ -198,7 +198,9 @@ impl Office {
     pub(super) fn relays_awaited_until(&self) -> Option<Time> {
         // The other members hold what one accepts.
         let may_meet_twin = self.member.is_none() && self.links.may_meet_twin();
-        self.claims.awaited_until(self.now, may_meet_twin, &self.links, &self.tuning.office)
+        // A leader that has restarted leaves the outage out of the log's time, which only the relays can show.
+        let may_misdate = self.member.is_some() && self.heard_time().is_none();
+        self.claims.awaited_until(self.now, may_meet_twin || may_misdate, &self.links, &self.tuning.office)
     }
 
     /// By its own roster, or on the word of more relays than there are jammers.

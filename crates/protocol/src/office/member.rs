@@ -48,11 +48,6 @@ impl Office {
         self.links.recheck_time(now);
     }
 
-    /// A member's store runs on its log's clock, which read `store_time` at `now`.
-    pub fn on_store_time(&mut self, now: Time, store_time: Time) {
-        self.deadlines.set_store_time(now, store_time, &self.tuning.office);
-    }
-
     /// Whether it is the anchor, and a quorum has shown its roster to it or to a member that it has read from.
     pub fn is_on_duty(&self) -> bool {
         self.links.is_on_duty()

@@ -50,10 +50,6 @@ impl Stamps {
         self.wanted > self.stamped
     }
 
-    pub fn has_unstamped(&self) -> bool {
-        self.accepted > self.stamped
-    }
-
     pub fn stamped_up_to(&self) -> u64 {
         self.stamped
     }
@@ -66,6 +62,11 @@ impl Stamps {
         self.inquiry = None;
     }
 
+    /// A stamp from before a sleep would set the store's clock back by that much.
+    pub fn begin_again(&mut self) {
+        (self.inquiry, self.found) = (None, None);
+    }
+
     /// By this process or another member.
     pub fn on_stamped(&mut self, up_to: u64) {
         self.stamped = self.stamped.max(up_to);
@@ -75,6 +76,7 @@ impl Stamps {
 
     /// Returns when to be called again.
     pub fn advance(&mut self, now: Time, store_time: Time, links: &mut LinkManager, tuning: &OfficeTuning) -> Time {
+        self.inquiry.take_if(|_| !links.has_time_inquiry());
         if let Some(Inquiry { up_to, as_of, .. }) = self.inquiry
             && let Some(network_time) = links.latest_time_of_inquiry()
         {

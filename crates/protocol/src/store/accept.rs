@@ -321,7 +321,8 @@ pub fn number<T: Tables>(
     let start = tables.header().start.filter(|_| !stream.is_of_parcels());
     envelope.password = start.and_then(|start| start.password_for(draft.to));
     envelope.origin = start.map(|start| start.origin());
-    envelope.undated_at_ms = (network_time.is_none() && start.is_some()).then_some(context.now.as_millis() as u64);
+    let own_time = context.now + context.slept;
+    envelope.undated_at_ms = (network_time.is_none() && start.is_some()).then_some(own_time.as_millis() as u64);
     envelope.stream = stream.number_for(envelope);
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
     link(tables.backlog(draft.to), &message, envelope);

@@ -214,8 +214,8 @@ pub enum Command {
         #[serde(with = "outline::content")]
         label: Content,
     },
-    /// So much running time may have been sleep, and miscounted. Network time is unknown until it is set again.
-    DoubtClock(Time),
+    /// The machine has slept. Network time is unknown until it is set again.
+    DoubtClock,
     /// The sender has the words of these rejections.
     ForgetWords(QueueId, Ranges),
     SetReplyKey(OfficeId, super::GivenKey),
@@ -235,12 +235,9 @@ pub enum Command {
     },
     /// What was sealed until this network time may have been opened by a run that has been undone.
     DoubtParcelsUntil(Time),
-    /// Leaves a sleep out of the deadlines that have no stamp.
-    LeaveOutSleep {
-        sleep: Time,
-        heard_offset: Option<Time>,
-    },
-    /// Counts them after all, as far as network time less running time bears them out.
+    /// Does nothing. Logs name each command by its place in this list.
+    Retired,
+    /// Takes sleeps off the deadlines that have no stamp, as far as network time less running time bears them out.
     CountSleeps {
         offset: Time,
     },
@@ -336,13 +333,13 @@ impl Command {
             | Self::MarkQuiet { .. } => {}
             Self::ForgetWords(..) | Self::SetReplyKey(..) | Self::SetSealingKeys(_) | Self::TellOfLack(..) => {}
             Self::SettleArrived { .. } => {}
-            Self::DoubtParcelsUntil(_) | Self::LeaveOutSleep { .. } | Self::CountSleeps { .. } => {}
+            Self::DoubtParcelsUntil(_) | Self::Retired | Self::CountSleeps { .. } => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_)
             | Self::SetClock { .. }
-            | Self::DoubtClock(_)
+            | Self::DoubtClock
             | Self::Expire { .. }
             | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
@@ -413,14 +410,14 @@ impl Command {
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
             Self::TellOfFetching | Self::SetSealingKeys(_) | Self::TellOfLack(..) => None,
-            Self::LeaveOutSleep { .. } | Self::CountSleeps { .. } => None,
+            Self::Retired | Self::CountSleeps { .. } => None,
             Self::DoubtParcelsUntil(_) => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. }
             | Self::Stop
             | Self::SetEpochState(_)
             | Self::SetClock { .. }
-            | Self::DoubtClock(_)
+            | Self::DoubtClock
             | Self::Expire { .. } => None,
         }
     }
@@ -530,8 +527,12 @@ impl Change {
 pub struct Context {
     pub office: OfficeId,
     pub incarnation: Incarnation,
-    /// Running time.
+    /// Running time, which leaves out sleep and time switched off.
     pub now: Time,
+    /// How long the machine says that it has slept in this start. A log has no sleep.
+    pub slept: Time,
+    /// Network time, as the office that issued the command had it. It can only be behind.
+    pub heard_time: Option<Time>,
     /// The machine's own clock, since 1970. It dates mail until network time is known, and decides nothing.
     pub wall_clock: Time,
     pub limits: Limits,

@@ -14,7 +14,7 @@ use std::num::NonZeroU32;
 const AGREEMENT_MS: u64 = 60_000;
 pub(crate) const DATE_AGREEMENT: Time = Time::from_millis(AGREEMENT_MS);
 
-/// Network time less running time, to the nearest second.
+/// Network time less running time and sleep, to the nearest second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct ClockOffset(NonZeroU32);
@@ -83,6 +83,11 @@ impl Dating {
             (self.least_offset, self.up_to) = (Some(offset), accepted);
         }
         self.least_offset = self.least_offset.min(Some(offset));
+    }
+
+    /// Dates go on from where they were, by the machine's word for its length.
+    pub(crate) fn on_sleep(&mut self, sleep: Time) {
+        self.least_offset.iter_mut().for_each(|least| *least += sleep);
     }
 
     /// `offset` is the one that dates mail now.

@@ -83,7 +83,7 @@ impl MemoryTables {
             cursors: self.cursors.clone().into_iter().collect(),
             watermarks: self.watermarks.clone(),
             last_arrivals: self.last_arrivals.clone(),
-            has_uncounted_sleep: self.sleeps.is_some(),
+            has_uncounted_sleep: self.sleeps.as_ref().is_some_and(super::Sleeps::are_uncounted),
             replays_until: self.replays_until,
             reply_keys: self.reply_keys.clone(),
             key_return: self.key_return,

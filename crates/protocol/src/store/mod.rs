@@ -37,7 +37,7 @@ mod watermark;
 
 pub use applied::{AfterChanges, Applied};
 pub use applier::{Applier, Issuer};
-pub use apply::apply;
+pub use apply::{apply, update_clock};
 pub use authors::Authors;
 pub use claims::{Candidate, Claim, DecidedClaims, Decision, Extension, LeaseEnd};
 pub use command::{
@@ -64,6 +64,7 @@ pub use rows::{
 pub(crate) use rows::{charge_for, inbox_disk_for};
 pub(crate) use sealing_keys::SealingKey;
 pub use sealing_keys::SealingKeys;
+pub(crate) use sleeps::LEAST_SLEEP;
 pub use sleeps::Sleeps;
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

@@ -57,6 +57,11 @@ impl Header {
         self.clock_offset.and_then(|(offset, is_fresh)| is_fresh.then_some(now + offset))
     }
 
+    /// Network time is then unknown until it is set again, but no earlier than the last offset gives.
+    pub(super) fn doubt_clock(&mut self) {
+        self.clock_offset.iter_mut().for_each(|(_, is_fresh)| *is_fresh = false);
+    }
+
     /// The best guess, which no deadline may go by. After a sleep it takes the machine's word only for its length.
     pub fn date(&self, now: Time, wall_clock: Time) -> Time {
         let from_before_sleep = || Some(now + self.start?.dating.least_offset?.max(self.clock_offset?.0));

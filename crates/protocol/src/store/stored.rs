@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 pub struct Stored {
     /// As it was before this incarnation's `Start`.
     pub header: Header,
-    /// Its epoch state is `Old` only because this start found its files to be copies.
+    /// It has taken itself for a plain office's latest store, and nobody has since chosen that it should take over.
+    /// So whatever its epoch state, it may be an old copy.
     pub is_copy: bool,
     /// The ended incarnations, by number, without the header's own.
     pub starts: Vec<Start>,

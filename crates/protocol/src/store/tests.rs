@@ -13,7 +13,15 @@ fn a_start_without_mail_is_remembered_for_256_more_and_one_with_mail_for_good() 
     let mut tables = MemoryTables::default();
     for number in 0..300 {
         let (office, incarnation) = (OfficeId(0), Incarnation(number));
-        let context = Context { office, incarnation, now: Time::ZERO, wall_clock: Time::ZERO, limits };
+        let context = Context {
+            office,
+            incarnation,
+            now: Time::ZERO,
+            slept: Time::ZERO,
+            heard_time: None,
+            wall_clock: Time::ZERO,
+            limits,
+        };
         apply(&mut tables, &context, &Command::Start { key: 0, salt: None }).unwrap();
         if number == 3 {
             apply(&mut tables, &context, &Command::Accept(vec![draft.clone()])).unwrap();
@@ -30,8 +38,15 @@ fn stamp(up_to: u64, network_time: Time) -> Command {
 #[test]
 fn a_stamp_dates_a_long_backlog_in_batches_and_none_of_the_mail_after_it() {
     let limits = Limits { messages: 9999, bytes: 8, messages_per_recipient: 9999, bytes_per_recipient: 8 };
-    let context =
-        Context { office: OfficeId(0), incarnation: Incarnation(1), now: Time::ZERO, wall_clock: Time::ZERO, limits };
+    let context = Context {
+        office: OfficeId(0),
+        incarnation: Incarnation(1),
+        now: Time::ZERO,
+        slept: Time::ZERO,
+        heard_time: None,
+        wall_clock: Time::ZERO,
+        limits,
+    };
     let mut tables = MemoryTables::default();
     let mut run = |command| apply(&mut tables, &context, &command).unwrap();
     for (count, seconds) in [(1500, 9), (1500, 5)] {
@@ -57,7 +72,15 @@ fn overdue_mail_gives_up_on_a_silent_recipient_only_90_days_after_its_deadline()
     let (days, mut tables) = (|count: u64| Time::from_secs(count * 24 * 3600), MemoryTables::default());
     let mut on_day = |day, incarnation, command| {
         let (office, incarnation) = (OfficeId(0), Incarnation(incarnation));
-        let context = Context { office, incarnation, now: days(day), wall_clock: Time::ZERO, limits };
+        let context = Context {
+            office,
+            incarnation,
+            now: days(day),
+            slept: Time::ZERO,
+            heard_time: None,
+            wall_clock: Time::ZERO,
+            limits,
+        };
         apply(&mut tables, &context, &command).unwrap()
     };
     let content = Content { envelope: Envelope::default(), body: Default::default() };
@@ -79,7 +102,15 @@ fn the_90_days_count_time_switched_off_though_the_mail_became_overdue_before_the
     let (days, mut tables) = (|count: u64| Time::from_secs(count * 24 * 3600), MemoryTables::default());
     let mut in_start = |incarnation, command| {
         let (office, incarnation) = (OfficeId(0), Incarnation(incarnation));
-        let context = Context { office, incarnation, now: Time::ZERO, wall_clock: Time::ZERO, limits };
+        let context = Context {
+            office,
+            incarnation,
+            now: Time::ZERO,
+            slept: Time::ZERO,
+            heard_time: None,
+            wall_clock: Time::ZERO,
+            limits,
+        };
         apply(&mut tables, &context, &command).unwrap()
     };
     let content = Content { envelope: Envelope::default(), body: Default::default() };
@@ -101,7 +132,15 @@ fn cancelled_mail_that_never_left_is_erased_at_once_and_fails_at_its_deadline() 
     let mut tables = MemoryTables::default();
     let mut at = |second, incarnation, command| {
         let (office, incarnation) = (OfficeId(0), Incarnation(incarnation));
-        let context = Context { office, incarnation, now: Time::from_secs(second), wall_clock: Time::ZERO, limits };
+        let context = Context {
+            office,
+            incarnation,
+            now: Time::from_secs(second),
+            slept: Time::ZERO,
+            heard_time: None,
+            wall_clock: Time::ZERO,
+            limits,
+        };
         apply(&mut tables, &context, &command).unwrap()
     };
     let content = Content { envelope: Envelope::default(), body: Default::default() };
@@ -171,29 +210,65 @@ fn a_cursor_keeps_all_its_losses_and_reopens_none() {
     );
 }
 
-#[test]
-fn a_sleep_moves_each_unstamped_deadline_once() {
+/// A store that has heard the time at once, and is given commands after so much sleep.
+fn sleeper() -> impl FnMut(u64, Command) -> MemoryTables {
     let limits = Limits { messages: 9999, bytes: 8, messages_per_recipient: 9999, bytes_per_recipient: 8 };
     let (office, incarnation, mut tables) = (OfficeId(0), Incarnation(1), MemoryTables::default());
-    let context = Context { office, incarnation, now: Time::ZERO, wall_clock: Time::ZERO, limits };
-    let deadline = |nth: u64| Time::from_secs(nth / 700);
-    let draft = |nth| Draft {
-        to: OfficeId(1),
-        content: Content::of_bytes(""),
-        deadline: deadline(nth),
-        retry: None,
-        payer: Payer::default(),
+    let mut run = move |slept, command| {
+        let (now, slept) = (Time::ZERO, Time::from_secs(slept));
+        apply(
+            &mut tables,
+            &Context { office, incarnation, now, slept, heard_time: None, wall_clock: now, limits },
+            &command,
+        )
+        .unwrap();
+        tables.clone()
     };
-    let [sleep, true_sleep] = [3, 1].map(Time::from_secs);
-    let accept = |numbers: std::ops::Range<u64>| Command::Accept(numbers.map(draft).collect());
-    let leave_out = |heard_offset| Command::LeaveOutSleep { sleep, heard_offset };
-    let count = || Command::CountSleeps { offset: true_sleep };
-    for command in [accept(0..2000), leave_out(Some(sleep)), accept(2000..3000), leave_out(None), count(), count()] {
-        apply(&mut tables, &context, &command).unwrap();
-    }
+    run(0, Command::Start { key: 0, salt: None });
+    run(0, Command::SetClock { network_time: Time::from_secs(1000) });
+    run
+}
+
+fn due_in(seconds: u64) -> Draft {
+    let (content, deadline) = (Content::of_bytes(""), Time::from_secs(seconds));
+    Draft { to: OfficeId(1), content, deadline, retry: None, payer: Payer::default() }
+}
+
+#[test]
+fn a_sleep_moves_each_earlier_unstamped_deadline_once_and_only_as_far_as_the_relays_bear_it_out() {
+    let mut run = sleeper();
+    let deadline = |nth: u64| 100 + nth / 700;
+    let accept = |numbers: std::ops::Range<u64>| Command::Accept(numbers.map(deadline).map(due_in).collect());
+    run(0, accept(0..2000));
+    run(30, accept(2000..3000));
+    run(30, Command::DoubtClock);
+    let count = || Command::CountSleeps { offset: Time::from_secs(1010) };
+    run(30, count());
+    let tables = run(30, count());
     assert_eq!(tables.sent.len(), 3000);
     for (id, sent) in &tables.sent {
-        let left_out = if id.seq < 2000 { 2 * sleep - true_sleep } else { sleep };
-        assert_eq!(sent.message.deadline, Deadline::Running(deadline(id.seq) + left_out));
+        let counted = if id.seq < 2000 { 10 } else { 0 };
+        assert_eq!(sent.message.deadline, Deadline::Running(Time::from_secs(deadline(id.seq) - counted)));
     }
+}
+
+#[test]
+fn mail_that_is_accepted_before_the_office_has_noticed_a_sleep_is_dated_after_it() {
+    let tables = sleeper()(30, Command::Accept(vec![due_in(9)]));
+    assert_eq!(Vec::from_iter(tables.sent.values().map(|sent| sent.message.sent_at_ms)), [1_030_000]);
+    assert_eq!(tables.header.network_time(Time::ZERO), None);
+}
+
+#[test]
+fn the_time_that_comes_with_a_command_dates_it_if_the_store_lags_but_not_after_a_sleep() {
+    let mut tables = sleeper()(0, Command::TellOfFetching);
+    let limits = Limits { messages: 9, bytes: 9, messages_per_recipient: 9, bytes_per_recipient: 9 };
+    let (office, incarnation, now) = (OfficeId(0), Incarnation(1), Time::ZERO);
+    for (slept, heard) in [(0, 1020), (0, 1010), (30, 1021)] {
+        let (slept, heard_time) = (Time::from_secs(slept), Some(Time::from_secs(heard)));
+        let context = Context { office, incarnation, now, slept, heard_time, wall_clock: now, limits };
+        apply(&mut tables, &context, &Command::Accept(vec![due_in(9)])).unwrap();
+    }
+    let dates = Vec::from_iter(tables.sent.values().map(|sent| sent.message.sent_at_ms / 1000));
+    assert_eq!(dates, [1020, 1020, 1050]);
 }

@@ -90,7 +90,7 @@ fn build(
     }
     upgrade::to_latest(&db, || packing.correct_rows(&db).and_then(|()| packing.correct_catalog(&db)))?;
     let mut totals = db.totals()?;
-    totals.header.epoch_state = EpochState::Old;
+    totals.take_over();
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
     history::reindex(&db)?;
     db.release_leases()?;

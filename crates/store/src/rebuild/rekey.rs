@@ -39,7 +39,7 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
     let lacking = old.count_held_elsewhere()?;
     let bodies = BodyFile::open(dir, old.cipher.clone())?.for_member(dir, member, None)?;
     // Nothing says that this disk is the latest.
-    totals.header.epoch_state = EpochState::Old;
+    totals.take_over();
     rebuild::rebuild(dir, key, &database::SCHEMA, move |new| {
         copy_sent(&old, &bodies, new)?;
         scan(&old, totals.header.inbox_messages, |row: InboxRow| {

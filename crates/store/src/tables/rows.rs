@@ -41,6 +41,9 @@ pub struct Totals {
     pub(crate) packed: u64,
     /// Bytes in use in the file of bodies.
     pub space: u64,
+    /// As [`Stored::is_copy`].
+    #[serde(deserialize_with = "splitmesh_protocol::store::added::or_default")]
+    pub(crate) may_be_copy: bool,
 }
 
 impl Totals {
@@ -55,7 +58,13 @@ impl Totals {
             documents: 0,
             packed: 0,
             space: 0,
+            may_be_copy: false,
         }
+    }
+
+    /// Somebody has chosen that the office goes on from this store, however old it is.
+    pub(crate) fn take_over(&mut self) {
+        (self.header.epoch_state, self.may_be_copy) = (splitmesh_protocol::store::EpochState::Old, false);
     }
 }
 
@@ -511,7 +520,7 @@ impl Record {
             Self::Upload(id, upload) => stored.usage.set_upload(id, Some(&upload)),
             Self::SealingKeys(keys) => stored.sealing_keys = keys,
             Self::KeyReturn(key_return) => stored.key_return = Some(key_return),
-            Self::Sleeps(_) => stored.has_uncounted_sleep = true,
+            Self::Sleeps(sleeps) => stored.has_uncounted_sleep = sleeps.are_uncounted(),
             Self::ReplaysUntil(until) => stored.replays_until = Some(until),
             Self::LastArrival(to, date) => drop(stored.last_arrivals.insert(to, date)),
             Self::Start(start) => stored.starts.push(start),

@@ -114,6 +114,8 @@ fn the_same_commands_give_the_same_changes_and_the_same_start() {
                         office: ME,
                         incarnation: Incarnation(start),
                         now,
+                        slept: Time::ZERO,
+                        heard_time: None,
                         wall_clock: now,
                         limits: LIMITS.outbox,
                     };

@@ -114,7 +114,7 @@ impl From<old::Totals> for Totals {
             unwitnessed_at: None,
         };
         let old::Totals { commits, owner, file, running_time, records, documents, space, .. } = old;
-        Self { header, commits, owner, file, running_time, records, documents, packed: 0, space }
+        Self { header, commits, owner, file, running_time, records, documents, packed: 0, space, may_be_copy: false }
     }
 }
 

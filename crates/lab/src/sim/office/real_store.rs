@@ -79,7 +79,9 @@ impl RealStore {
     /// Each command comes with what the model made of it.
     pub fn commit(&mut self, context: &store::Context, batch: &[(Command, Vec<Change>)]) -> Result<()> {
         let Some((store, _)) = self.at(context.now) else { return Ok(()) };
+        store.set_clock(Clock::stopped_after_sleep(context.now, context.slept));
         let mut commit = store.begin()?;
+        commit.hear_time(context.heard_time);
         for (command, expected) in batch {
             let changes = commit.apply_logged((context.wall_clock, context.limits), command)?;
             ensure!(format!("{changes:?}") == format!("{expected:?}"), "{command:?} gave {changes:?}");

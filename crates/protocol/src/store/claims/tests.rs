@@ -19,7 +19,15 @@ impl Office {
     fn new() -> Self {
         let limits = Limits { messages: 0, bytes: 0, messages_per_recipient: 0, bytes_per_recipient: 0 };
         let (now, wall_clock) = Default::default();
-        let context = Context { office: OfficeId(0), incarnation: Incarnation(1), now, wall_clock, limits };
+        let context = Context {
+            office: OfficeId(0),
+            incarnation: Incarnation(1),
+            now,
+            slept: Time::ZERO,
+            heard_time: None,
+            wall_clock,
+            limits,
+        };
         Self { tables: MemoryTables::default(), context, delivered: BTreeMap::new() }
     }
 

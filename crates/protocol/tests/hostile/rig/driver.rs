@@ -138,7 +138,15 @@ impl Driver {
     /// The store refuses a second key for a message, and a delivery out of order.
     pub fn apply(&mut self, now: Time, command: &Command) {
         let (office, incarnation, received) = (self.office.id(), self.incarnation, self.tables.header.received);
-        let context = Context { office, incarnation, now, wall_clock: now, limits: UNLIMITED };
+        let context = Context {
+            office,
+            incarnation,
+            now,
+            slept: Time::ZERO,
+            heard_time: None,
+            wall_clock: now,
+            limits: UNLIMITED,
+        };
         for change in store::apply(&mut self.tables, &context, command).unwrap() {
             if let Change::Accepted(admissions) = &change
                 && let [Admission::New(message, Some(content))] = &admissions[..]

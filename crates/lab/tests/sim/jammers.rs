@@ -6,7 +6,7 @@ use splitmesh_lab::sim::{Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Target, Workload};
 use splitmesh_protocol::RelayVerdict;
 use splitmesh_protocol::wire::{Body, Findings, Frame, Note, RelayFinding, ShareFaults};
-use splitmesh_roster::{OfficeId, PublicKey};
+use splitmesh_roster::{Identity, OfficeId, Proposal, PublicKey, Signer, Undoing, Update};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -278,4 +278,41 @@ fn calm_mail_costs_a_waybill_in_ten_seconds_and_an_idle_office_nothing() {
     jam(&mut sim, KINDS);
     sim.run_for(minutes(15));
     assert_eq!(notes.load(Relaxed), 0);
+}
+
+#[test]
+fn a_retired_keys_list_lifts_a_ban_only_where_a_quorum_shows_it() {
+    let mut sim = usual();
+    let (founded, links) = (sim.founded(), |sim: &Sim, office| sim.status(office).unwrap().links_up);
+    let mut charter = founded.roster.charter().next();
+    let new_key = (Signer::Delegate, Identity::from_seed([9; 32]).public());
+    let pages = founded.roster.draft_rotation(&mut charter, new_key, Undoing::default(), None).unwrap();
+    let mut proposal = Proposal::new(charter);
+    proposal.sign(&founded.root);
+    let rotation = [vec![proposal.into_update()], pages].concat();
+    let mut signed = founded.roster.clone();
+    let [first, second, thiefs] = [&[0][..], &[1, 2], &[]].map(|relays| {
+        let list = signed.sign_bans(&founded.delegate, relays.iter().map(|it| key(&sim, *it)).collect()).unwrap();
+        signed.apply(&list).unwrap();
+        list
+    });
+    let publish = |sim: &mut Sim, office, updates: &[Update]| {
+        assert!(updates.iter().all(|update| sim.hand_over(Node::Office(office), update)));
+        sim.run_for(minutes(1));
+    };
+
+    // These never hear of a ban, so they take the thief's list. They are twice as many as the jammers.
+    let away = [10, 11].map(Target::Operator);
+    act(&mut sim, away.map(Action::Cut));
+    publish(&mut sim, OBSERVER, &[first]);
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    publish(&mut sim, OBSERVER, &[second]);
+    publish(&mut sim, OBSERVER, &rotation);
+    publish(&mut sim, SENDER, &rotation);
+    for relay in (0..72).filter(|relay| relay % 12 >= 10) {
+        assert!(rotation.iter().chain([&thiefs]).all(|update| sim.hand_over(Node::Relay(relay), update)));
+    }
+    act(&mut sim, away.into_iter().chain([office(SENDER)]).map(Action::Heal));
+    sim.run_for(minutes(5));
+    assert_eq!([SENDER, RECIPIENT, OBSERVER].map(|office| links(&sim, office)), [70; 3]);
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use splitmesh_flow::Slot;
 use splitmesh_node::folder::Folder;
-use splitmesh_node::settings::{OfficeSettings, RelaySettings, Settings};
+use splitmesh_node::settings::{ApiPort, OfficeSettings, RelaySettings, Settings};
 use splitmesh_roster::{Enrolment, NetworkId, PublicKey, RelayEntry, Roster, check_address, file};
 use std::io::Read;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -26,9 +26,9 @@ pub enum Command {
         /// The new folder
         #[arg(long)]
         dir: PathBuf,
-        /// Where its HTTP API listens
-        #[arg(long, default_value_t = OfficeSettings::default().api)]
-        api: SocketAddr,
+        /// A port of its own for the API and the staff page, such as 127.0.0.1:7480. The package holds a safer one
+        #[arg(long, value_name = "ADDRESS", default_value = "none")]
+        api: ApiPort,
         /// How many relays to stay linked to, or "all" for a hub [default: 240]
         #[arg(long)]
         links: Option<Links>,
@@ -106,7 +106,8 @@ pub fn run(command: Command) -> Result<Report> {
     match command {
         Command::Office { dir, api, links, lock } => {
             let usual = OfficeSettings::default();
-            let settings = OfficeSettings { api, links: links.map_or(usual.links, |links| links.0), ..usual };
+            let settings =
+                OfficeSettings { api: Some(api), links: links.map_or(usual.links, |links| links.0), ..usual };
             settings.validate()?;
             let folder = Folder::at(dir);
             let key_path = folder.identity_path();

@@ -99,7 +99,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         machine::encryption(folder)?,
         machine::disk(folder, status.map(|status| &status.store))?,
         members::process(survey.as_ref(), &answer)
-            .unwrap_or_else(|| machine::office_process(folder, settings.api, &answer)),
+            .unwrap_or_else(|| machine::office_process(folder, &settings, &answer)),
         roster::key(&roster, key, status.map(|status| &status.office)),
         roster::fleet(&roster),
         way_out,

@@ -153,7 +153,7 @@ fn create(dir: &Path, size: Size) -> Result<(Manifest, Claim)> {
         Folder::at(dir.join(relay_name(n))).create_relay(&network.relays[usize::from(n)], &network.roster, &settings)
     };
     let office = |&n: &u16| {
-        let settings = OfficeSettings { api: apis[usize::from(n)], ..OfficeSettings::default() };
+        let settings = OfficeSettings::default().with_api_at(apis[usize::from(n)]);
         Folder::at(dir.join(office_name(n))).create_office(&network.offices[usize::from(n)], &network.roster, &settings)
     };
     parallel::map(&Vec::from_iter(0..size.relays), SYNCS_AT_ONCE, relay).into_iter().collect::<Result<()>>()?;

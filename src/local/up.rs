@@ -89,7 +89,7 @@ fn nodes(network: &Network) -> Result<Value> {
         let (dir, pid) = (layout.folder(name), network.pid(name));
         let folder = Folder::at(&dir);
         let settings: OfficeSettings = folder.settings()?;
-        let api = local_url(settings.api, settings.tls_certificate.is_some());
+        let api = settings.api_address().map(|api| local_url(api, settings.tls_certificate.is_some()));
         Ok(json!({ "name": name, "dir": dir.to_string_lossy(), "pid": pid, "api": api, "token": folder.token()? }))
     };
     let relays = layout.relays.iter().map(|relay| {

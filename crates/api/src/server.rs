@@ -36,7 +36,7 @@ const MAX_CONNECTIONS: u64 = 4096;
 const LEAST_BUDGET: usize = 12 << 20;
 
 pub struct Server {
-    address: SocketAddr,
+    address: Option<SocketAddr>,
     folder: Folder,
     stop: oneshot::Sender<()>,
     thread: JoinHandle<()>,
@@ -54,8 +54,8 @@ impl Server {
         let tls = certificate.clone().map(Certificate::acceptor).transpose()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _tasks_go_here = runtime.enter();
-        let (listener, local) = (open_port(settings.api)?, open_socket(folder)?);
-        let address = listener.local_addr()?;
+        let (listener, local) = (open_port(settings.api_address())?, open_socket(folder)?);
+        let address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
         let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
         let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
@@ -72,7 +72,7 @@ impl Server {
             run: getrandom::u32().map_err(anyhow::Error::msg)?,
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
-            listener: Listener { address, has_tls: tls.is_some() },
+            listener: address.map(|address| Listener { address, has_tls: tls.is_some() }),
             certificate: certificate.clone(),
             turns: Default::default(),
             clock,
@@ -100,14 +100,14 @@ impl Server {
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("api".into()).spawn(move || {
             runtime.spawn(accept_local(local, router.clone(), connections.clone()));
-            runtime.spawn(accept(listener, tls, router, connections));
+            runtime.spawn(OptionFuture::from(listener.map(|listener| accept(listener, tls, router, connections))));
             let _ = runtime.block_on(stopped);
             let _ = tokens.mark_revocations();
         })?;
         Ok(Self { address, folder: folder.clone(), stop, thread })
     }
 
-    pub fn address(&self) -> SocketAddr {
+    pub fn address(&self) -> Option<SocketAddr> {
         self.address
     }
 
@@ -119,17 +119,19 @@ impl Server {
     }
 }
 
-fn open_port(api: SocketAddr) -> Result<TcpListener> {
+fn open_port(api: Option<SocketAddr>) -> Result<Option<TcpListener>> {
     let Some(passed) = passed::listener() else {
-        return listen(api).with_context(|| format!("cannot listen on {api}; check `api` in the settings"));
+        let open = |api| listen(api).with_context(|| format!("cannot listen on {api}; check `api` in the settings"));
+        return api.map(open).transpose();
     };
     let held = passed.local_addr()?;
+    let api = api.unwrap_or(held);
     ensure!(
         held == api,
         "`api` in the settings is {api}, but the socket unit holds {held}: run `systemctl edit splitmesh-office@NAME.socket`, \
          add the lines `[Socket]`, `ListenStream=` and `ListenStream={api}`, and restart that unit"
     );
-    Ok(adopt(passed)?)
+    Ok(Some(adopt(passed)?))
 }
 
 fn open_socket(folder: &Folder) -> Result<UnixListener> {

@@ -363,8 +363,8 @@ pub struct NewToken {
 pub struct Status {
     pub name: String,
     pub version: String,
-    /// Where its port listens, which the settings may no longer say.
-    pub api: std::net::SocketAddr,
+    /// Where its port listens, if it has one, which the settings may no longer say.
+    pub api: Option<std::net::SocketAddr>,
     pub api_has_tls: bool,
     /// Why it serves an earlier certificate than that in its files.
     pub certificate_error: Option<String>,

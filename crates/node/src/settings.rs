@@ -5,8 +5,9 @@ use crate::traffic::MonthlyBudget;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::str::FromStr;
 
 pub trait Settings: Serialize + DeserializeOwned {
     /// Refuses values that parse but cannot work.
@@ -54,8 +55,9 @@ impl Settings for RelaySettings {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct OfficeSettings {
-    /// Where the HTTP API listens.
-    pub api: SocketAddr,
+    /// It has no default, since any user of the machine can take a plain port while the office is down:
+    /// journal/no-default-port.md. Only an office whose port the service manager holds starts without it.
+    pub api: Option<ApiPort>,
     /// PEM files, found from the office's folder. With them the API speaks only HTTPS.
     pub tls_certificate: Option<PathBuf>,
     pub tls_key: Option<PathBuf>,
@@ -101,10 +103,47 @@ pub struct OfficeSettings {
     pub history_mb: u64,
 }
 
+/// The port that an office opens for its API, beside the socket in its folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum ApiPort {
+    /// It still serves one that the service manager holds for it.
+    NoneOfItsOwn,
+    At(SocketAddr),
+}
+
+impl FromStr for ApiPort {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "none" => Ok(Self::NoneOfItsOwn),
+            _ => text.parse().map(Self::At).or(Err("expected an address such as 127.0.0.1:7480, or \"none\"")),
+        }
+    }
+}
+
+impl TryFrom<String> for ApiPort {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<ApiPort> for String {
+    fn from(port: ApiPort) -> Self {
+        match port {
+            ApiPort::NoneOfItsOwn => "none".into(),
+            ApiPort::At(address) => address.to_string(),
+        }
+    }
+}
+
 impl Default for OfficeSettings {
     fn default() -> Self {
         Self {
-            api: (Ipv4Addr::LOCALHOST, 7480).into(),
+            api: None,
             tls_certificate: None,
             tls_key: None,
             links: Some(240),
@@ -129,7 +168,20 @@ impl Default for OfficeSettings {
     }
 }
 
+/// For a folder that relied on the default of 0.7. Its programs would go on sending tokens to a port that is anybody's.
+pub const API_IS_UNSET: &str = "settings.toml has no `api`, which no longer has a default. If programs or the staff page \
+    use this office's port, add the line `api = \"127.0.0.1:7480\"` at its top, to go on as before. Any user of this machine \
+    can take that port while the office is down. Otherwise add `api = \"none\"`";
+
 impl OfficeSettings {
+    pub fn with_api_at(self, address: SocketAddr) -> Self {
+        Self { api: Some(ApiPort::At(address)), ..self }
+    }
+
+    pub fn api_address(&self) -> Option<SocketAddr> {
+        if let Some(ApiPort::At(address)) = self.api { Some(address) } else { None }
+    }
+
     pub fn monthly_budget(&self) -> Option<MonthlyBudget> {
         self.monthly_budget_mb.map(|budget_mb| MonthlyBudget::new(budget_mb, self.monthly_reserve_mb))
     }
@@ -203,8 +255,9 @@ mod tests {
 
     #[test]
     fn settings_survive_being_written_and_read() {
-        for links in [None, Some(120)] {
-            let settings = OfficeSettings { links, uplink_kbit_s: Some(384), ..OfficeSettings::default() };
+        for (links, api) in [(None, "none"), (Some(120), "[::1]:7480")] {
+            let api = Some(api.parse().unwrap());
+            let settings = OfficeSettings { api, links, uplink_kbit_s: Some(384), ..OfficeSettings::default() };
             assert_eq!(OfficeSettings::parse(&toml::to_string(&settings).unwrap()).unwrap(), settings);
         }
         assert_eq!(OfficeSettings::parse("").unwrap(), OfficeSettings::default());

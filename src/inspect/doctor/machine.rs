@@ -8,7 +8,7 @@ use anyhow::Result;
 use indicatif::HumanBytes;
 use splitmesh_api::{Certificate, Status, StoreStatus};
 use splitmesh_node::folder::{Folder, KeyPlace};
-use splitmesh_node::settings::{OfficeSettings, RelaySettings};
+use splitmesh_node::settings::{API_IS_UNSET, OfficeSettings, RelaySettings};
 use splitmesh_roster::{PublicKey, Roster};
 use splitmesh_store::SUSPECT_MARK;
 use std::io::{self, ErrorKind, Write};
@@ -81,12 +81,9 @@ pub fn tls(folder: &Folder, settings: &OfficeSettings, status: Option<&Status>) 
         Ok(Some(expiry)) => {
             Some(Finding::good("api", format!("its certificate matches its key, and lasts until {expiry}")))
         }
-        Ok(None) if settings.api.ip().is_loopback() => None,
         Ok(None) => {
-            let detail = format!(
-                "the API listens on {} without TLS, so tokens and mail cross the network in clear",
-                settings.api
-            );
+            let api = settings.api_address().or(status.and_then(|it| it.api)).filter(|api| !api.ip().is_loopback())?;
+            let detail = format!("the API listens on {api} without TLS, so tokens and mail cross the network in clear");
             Some(Finding::warning(
                 "api",
                 "api_in_clear",
@@ -133,10 +130,15 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
     }
 }
 
-pub fn office_process(folder: &Folder, api: SocketAddr, answer: &Result<Status>) -> Finding {
-    match answer {
-        Ok(status) => Finding::good("process", format!("running, with its API on {}", status.api)),
-        Err(error) => silent(folder, "office", "api", api, &format!("{error:#}")),
+pub fn office_process(folder: &Folder, settings: &OfficeSettings, answer: &Result<Status>) -> Finding {
+    match answer.as_ref().map(|status| status.api) {
+        Ok(Some(api)) => Finding::good("process", format!("running, with its API on {api}")),
+        Ok(None) => Finding::good("process", "running, with its API on api.sock and no port"),
+        Err(_) if settings.api.is_none() && folder.lock().is_ok() => {
+            let advice = format!("Start its service, if it has one. To run it by hand: {API_IS_UNSET}.");
+            Finding::bad("process", "not_running", "the office is not running", advice)
+        }
+        Err(error) => silent(folder, "office", "api", settings.api_address(), &format!("{error:#}")),
     }
 }
 
@@ -151,7 +153,7 @@ pub fn relay_process(
     let second = settings.second_listen.map(|second| ("second_listen", second));
     let mut listeners = std::iter::once(("listen", settings.listen)).chain(second);
     if let Some((setting, address)) = listeners.find(|(_, address)| !answers_at(&local_address(*address).to_string())) {
-        return silent(folder, "relay", setting, address, &format!("{address} does not prove its key"));
+        return silent(folder, "relay", setting, Some(address), &format!("{address} does not prove its key"));
     }
     let own = roster.relays().filter(|(_, relay)| relay.key == key);
     match own.flat_map(|(_, relay)| relay.addresses()).find(|address| !answers_at(address)) {
@@ -165,19 +167,19 @@ pub fn relay_process(
 }
 
 /// Why a node gives no answer at the address in one of its settings. Only the folder's lock shows that it runs.
-fn silent(folder: &Folder, role: &str, setting: &str, address: SocketAddr, seen: &str) -> Finding {
+fn silent(folder: &Folder, role: &str, setting: &str, address: Option<SocketAddr>, seen: &str) -> Finding {
     if folder.lock().is_err() {
         let advice = "Restart it if it is stuck, or if its settings or its token have changed since it started.";
         return Finding::bad("process", "not_answering", format!("the {role} is running, but {seen}"), advice);
     }
-    match TcpListener::bind(address).err().map(|error| error.kind()) {
-        Some(ErrorKind::AddrInUse) => {
+    match address.and_then(|address| Some((address, TcpListener::bind(address).err()?.kind()))) {
+        Some((address, ErrorKind::AddrInUse)) => {
             let advice = format!(
                 "Start its service, if systemd holds the port for it. Otherwise stop the program that has the port, or change `{setting}` in settings.toml."
             );
             Finding::bad("process", "port_taken", format!("the {role} is not running, and {address} is taken"), advice)
         }
-        Some(ErrorKind::AddrNotAvailable) => {
+        Some((address, ErrorKind::AddrNotAvailable)) => {
             let detail = format!("the {role} is not running, and {} is not this machine's address", address.ip());
             Finding::bad("process", "bad_address", detail, format!("Change `{setting}` in settings.toml."))
         }
@@ -205,7 +207,7 @@ mod tests {
     #[test]
     fn an_address_of_another_machine_is_not_taken_for_a_taken_port() {
         let folder = tempfile::tempdir().unwrap();
-        let finding = silent(&Folder::at(folder.path()), "office", "api", "192.0.2.1:7480".parse().unwrap(), "");
+        let finding = silent(&Folder::at(folder.path()), "office", "api", "192.0.2.1:7480".parse().ok(), "");
         assert_eq!(finding.problem, Some("bad_address"));
     }
 }

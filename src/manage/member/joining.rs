@@ -90,12 +90,14 @@ fn found(folder: &Folder, address: &str, listen: Option<SocketAddr>) -> Result<(
 fn with_folder(from: &Folder, new: &Newcomer, take_seat: impl FnOnce() -> Result<Seat>) -> Result<Seat> {
     from.token().with_context(|| format!("{} is not an office's folder", from.path().display()))?;
     let mut settings: OfficeSettings = from.settings()?;
-    let ip = settings.api.ip();
-    ensure!(
-        new.api.is_some() || ip.is_loopback() || ip.is_unspecified(),
-        "this member's API listens on {ip}, which the new machine does not have: give --api"
-    );
-    settings.api = new.api.unwrap_or(settings.api);
+    match (new.api, settings.api_address().map(|api| api.ip())) {
+        (Some(api), _) => settings = settings.with_api_at(api),
+        (None, Some(ip)) => ensure!(
+            ip.is_loopback() || ip.is_unspecified(),
+            "this member's API listens on {ip}, which the new machine does not have: give --api"
+        ),
+        (None, None) => {}
+    }
     // A killed run may have left it empty. Only then does this succeed.
     let _ = fs::remove_dir(&new.out);
     DirBuilder::new().mode(0o700).create(&new.out).with_context(|| format!("cannot create {}", new.out.display()))?;

@@ -6,6 +6,7 @@ service's command. The port must also outlast the office's restart of itself.
 
 import configparser
 import os
+import re
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -37,7 +38,7 @@ def test():
     net = Network(offices=2)
     (a, b), (host, port) = net.offices, address.split(":")
     must("init", "office", "--dir", net.home / "usual")
-    need(address in (net.home / "usual" / "settings.toml").read_text(), "the unit holds another port than the usual")
+    usual = re.search(r"^api.*", (net.home / "usual" / "settings.toml").read_text(), re.M)[0]
     held = socket.create_server((host, int(port)))
     a.stop()
     start(a, held)
@@ -45,11 +46,14 @@ def test():
         return "an office whose settings name another port than its unit does not say so"
 
     a.address = address
-    a.configure(f'api = "{address}"')
-    start(a, held)
-    if not within(a.can_send, 30):
-        return f"the office does not serve the port that it is given: {a.last_words()}"
-    a.kill()
+    settings = a.dir / "settings.toml"
+    rest = re.sub(r"(?m)^api.*", "", settings.read_text())
+    for line in f'api = "{address}"', "", usual:
+        settings.write_text(line + rest)
+        start(a, held)
+        if not within(a.can_send, 30):
+            return f"with {line!r}, the office does not serve the port that it is given: {a.last_words()}"
+        a.kill()
     sent = ThreadPoolExecutor().submit(a.send, b, b"secret", timeout=120)
     try:
         socket.create_server((host, int(port)), reuse_port=True)

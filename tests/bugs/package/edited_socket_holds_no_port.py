@@ -21,7 +21,7 @@ def test():
         machine.install(package())
         machine.enrol("Goma")
         need(machine.serves(60), "the office did not start")
-        machine.sh(f"sed -i s/127.0.0.1:7480/127.0.0.1:7481/ {OFFICE}/settings.toml")
+        machine.sh(f"sed -i /^api/s/none/127.0.0.1:7481/ {OFFICE}/settings.toml")
         # What `systemctl edit` does.
         drop_ins = f"/etc/systemd/system/{UNIT}.socket.d"
         lines = r"[Socket]\nListenStream=\nListenStream=127.0.0.1:7481\n"

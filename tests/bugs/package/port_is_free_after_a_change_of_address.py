@@ -27,7 +27,7 @@ def test():
         machine.sh(f"sleep 1; systemctl start {UNIT}")
         need(machine.serves(), "the office did not start again")
 
-        machine.sh(f"sed -i s/127.0.0.1:7480/0.0.0.0:7480/ {OFFICE}/settings.toml")
+        machine.sh(f"sed -i /^api/s/none/0.0.0.0:7480/ {OFFICE}/settings.toml")
         # What `systemctl edit` does.
         drop_ins = f"/etc/systemd/system/{UNIT}.socket.d"
         lines = r"[Socket]\nListenStream=\nListenStream=0.0.0.0:7480\n"

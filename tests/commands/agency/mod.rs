@@ -111,7 +111,8 @@ impl Agency {
 
     pub fn start_office(&self, dir: &str, name: &str) -> (Office, Process) {
         let folder = splitmesh_node::folder::Folder::at(self.path(dir));
-        let api = format!("http://{}", folder.settings::<splitmesh_node::settings::OfficeSettings>().unwrap().api);
+        let settings: splitmesh_node::settings::OfficeSettings = folder.settings().unwrap();
+        let api = format!("http://{}", settings.api_address().unwrap());
         let office = Office {
             name: name.into(),
             dir: self.path(dir),

@@ -48,7 +48,8 @@ impl Part {
 /// Together the parts cover the inbox once.
 pub async fn homes(api: App, headers: HeaderMap) -> Result<Json<Parts>> {
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
-    let own_url = api.listener.url(host.map(without_port));
+    // With no port the caller has come by the folder's socket, for which any name does.
+    let own_url = api.listener.map_or_else(|| "http://localhost".into(), |it| it.url(host.map(without_port)));
     let Some(group) = api.group() else {
         return Ok(Json(Parts { parts: vec![PartHome { part: "0/1".into(), member: None, address: own_url }] }));
     };

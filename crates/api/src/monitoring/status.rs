@@ -72,8 +72,8 @@ pub async fn gather(api: &Api) -> Result<Status> {
     Ok(Status {
         name,
         version: env!("CARGO_PKG_VERSION").into(),
-        api: api.listener.address,
-        api_has_tls: api.listener.has_tls,
+        api: api.listener.map(|it| it.address),
+        api_has_tls: api.listener.is_some_and(|it| it.has_tls),
         certificate_error: api.certificate.as_ref().and_then(|it| it.fault()),
         office,
         store: store_status(api).await?,

@@ -85,7 +85,7 @@ impl Network {
             let mailbox = (machines != [MAILBOX] && network.world.rng().bool()).then(|| "mailbox".to_owned());
             for (place, &machine) in machines.iter().enumerate() {
                 let (folder, api) = (network.folder(machine), address_of(machine, API_PORT).into());
-                let settings = OfficeSettings { api, mailbox: mailbox.clone(), ..Default::default() };
+                let settings = OfficeSettings { mailbox: mailbox.clone(), ..Default::default() }.with_api_at(api);
                 folder.create_office(identity, &founded.roster, &settings)?;
                 fs::write(folder.token_path(), TOKEN)?;
                 if place > 0 {

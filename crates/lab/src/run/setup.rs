@@ -44,7 +44,6 @@ impl Run<'_> {
                     kbit_s.filter(|_| !self.args.no_shaping).map(|kbit_s| (f64::from(kbit_s) * part).ceil() as u32)
                 };
                 let settings = OfficeSettings {
-                    api: self.layout.api_listen(process),
                     links: setup.links,
                     uplink_kbit_s: rate(setup.uplink_kbit_s),
                     downlink_kbit_s: rate(setup.downlink_kbit_s),
@@ -53,7 +52,7 @@ impl Run<'_> {
                     mailbox: self.workload.mailbox_of(office),
                     key_ahead: self.args.deployment.key_ahead,
                     outbox_mb: self.args.outbox_mb,
-                    ..OfficeSettings::default()
+                    ..OfficeSettings::default().with_api_at(self.layout.api_listen(process))
                 };
                 let folder = self.folder(process);
                 folder.create_office(&network.offices[office], &network.roster, &settings)?;

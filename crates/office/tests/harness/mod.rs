@@ -83,8 +83,7 @@ impl Network {
         let api = port.address();
         let dir = tempfile::tempdir().unwrap();
         let (identity, roster) = (&self.founded.offices[n], &self.founded.roster);
-        let token =
-            Folder::at(dir.path()).create_office(identity, roster, &OfficeSettings { api, ..settings }).unwrap();
+        let token = Folder::at(dir.path()).create_office(identity, roster, &settings.with_api_at(api)).unwrap();
         let mut office = Office { dir, client: Client::new(api, token), running: None, bug: None, _port: port };
         office.start().unwrap();
         office

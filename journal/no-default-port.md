@@ -1,0 +1,39 @@
+# An office opens no port unless it is told to
+
+**Decision.** `api` has no default. `init office` writes `api = "none"`, and such an office serves `api.sock`, and the port that the package's socket unit holds if there is one.
+
+## The problem
+
+Every office listened on `127.0.0.1:7480`. While one that is run by hand is down, any local user can listen there, and the next program or browser hands over its token and its mail (`port_taken_while_down`). [Nothing of ours runs then](bugs/known-28-port-taken-while-down.md), so no change to a running office ends it. But the commands have used `api.sock` since 0.6, so many offices had the risk and no use for the port.
+
+## Options
+
+Only the last was built.
+
+| option | why not, or what it costs |
+| --- | --- |
+| A small process that outlives the office and keeps the port | It leaves the time from a boot to the first start, and is one more process to upgrade and stop. |
+| TLS by default | A self-signed certificate trains staff to click through the one warning that would save them. |
+| A missing `api` means no port | The first plan, and worse than the bug for an office that relied on the default. It would start, its programs would go on writing tokens to 7480, and that port would now be anybody's all day. |
+| The same, but told apart by the store's format | It speaks once. After a restore or a wipe it is silent. |
+| A missing `api` is always an error | A packaged office would stay down after `apt upgrade`, though its port is safe. |
+| **`"none"` is written out, and a missing `api` starts only with a held socket** | Three cases, each explicit. |
+
+## What an office of 0.7 sees
+
+| its settings | by hand | in the package |
+| --- | --- | --- |
+| Have `api`, as `init office` and `up` always wrote | No change | No change |
+| Lack it | It exits before it touches its store, and it and `doctor` give the line to add. 0.7 still starts there. | No change |
+
+So nearly every existing office keeps its port, and its risk. Its line was written by `init` and not chosen, but nothing shows which offices have programs on it, and closing the port would not stop those from writing to it. The changelog asks for the choice.
+
+A warning in `doctor` for each plain port was considered and left out. It could not be cleared on a machine with one user, where the port is harmless, and every network from `up` would show it.
+
+## What it costs
+
+- The staff page of an office that is run by hand needs a setting. `splitmesh page` says which, and what it risks.
+- `api` in the status can be null. A member with no port is left out of `/v1/parts`, where the one that was asked stands in for it.
+- In the package a new office's address is now in one place, the socket unit, and not two.
+
+**What is left.** A plain port that somebody has asked for can still be taken while its office is down. That includes every office from `up`.

@@ -278,6 +278,14 @@ impl Client {
         self.read_all(self.answer(request.send(serde_json::to_string(body)?))?)
     }
 
+    /// With a `renewed` scope, the answer has its new secret.
+    pub fn resume_token(&self, name: &str, renewed: Option<&splitmesh_api::NamedToken>) -> Result<Option<String>> {
+        splitmesh_api::check_token_name(name)?;
+        let path = format!("tokens/{name}/resume");
+        let Some(renewed) = renewed else { return self.post(&path, &[]).map(|()| None) };
+        Ok(Some(serde_json::from_slice::<splitmesh_api::NewToken>(&self.post_json(&path, renewed)?)?.token))
+    }
+
     pub fn revoke_token(&self, name: &str) -> Result<()> {
         splitmesh_api::check_token_name(name)?;
         self.answer(self.authorised(self.agent.delete(self.url_of(&format!("tokens/{name}")))).call()).map(drop)

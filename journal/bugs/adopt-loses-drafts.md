@@ -14,6 +14,8 @@ Found by an independent tester (a model) in 0.7.0.
 
 **Left.** As with a backup, a token that was revoked after the copy was made is named too, unless the folder knows of that. A member's `data` has no such list, so restore a backup of members.
 
+**Since then.** [Tokens are in the store](../tokens-in-the-store.md), which removed the cause.
+
 **Test.** `backups/adopt_loses_drafts.py`
 
 **What the fix bred.** A token that was revoked while its file was damaged leaves no mark beside `data`. If an older `data` is then put back, its namesake gets its drafts. An independent tester (a model) saw that once. We kept the fix, since the old bug took only plain use.

@@ -1,6 +1,6 @@
 # A copy of `data` shows the names of scoped tokens
 
-**Open.** Found by reading, by a developer (a model), in the unreleased 0.7.0.
+**Fixed in 0.8.** Found by reading, by a developer (a model), in the unreleased 0.7.0.
 
 **How it shows.** `data/tokens-in-use` has each token's name in the clear, also after its revocation. Those are often people's names, and nothing else in `data` has any.
 
@@ -10,5 +10,7 @@
 Within minutes an independent tester (a model) showed that this [revived revoked tokens](changed-token-forgets-a-revocation.md) and [ended living ones](failed-start-ends-living-tokens.md). That is worse than the names, and its mends would have had no tester.
 
 **Left to try.** The same, with revocations kept by a hash that needs no name, and with `token` read before the list.
+
+**Since then.** [Tokens are in the store](../tokens-in-the-store.md), which removed the cause.
 
 **Test.** `backups/copy_of_data_names_staff.py`

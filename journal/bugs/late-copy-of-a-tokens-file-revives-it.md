@@ -11,6 +11,8 @@
 **Fix.** [The start makes those marks again](rolled-back-system-disk-revives-a-token.md), from the list in `data`.
 
 **What is left.** No list has a token that 0.6 revoked, and a backup has no list. Such a token's file still works if it is put back after the start.
-`backups/late_copy_revives_a_token_that_06_revoked.py` and `backups/late_copy_revives_a_token_after_a_restore.py` show that, and are expected to fail.
+`backups/late_copy_revives_a_token_that_06_revoked.py` and `backups/late_copy_revives_a_token_after_a_restore.py` showed that.
+
+**Since then.** [Tokens are in the store](../tokens-in-the-store.md), which removed the cause.
 
 **Test.** `backups/late_copy_of_a_tokens_file_revives_it.py`

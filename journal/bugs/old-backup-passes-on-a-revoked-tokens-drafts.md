@@ -10,4 +10,6 @@
 
 **Left.** Until that sweep, the revocation has changed only files beside `data`. So the backup is that of an office whose token still lives, and whose drafts must be kept. `restore` names the token, and `token revoke` before the name is used again shuts the drafts.
 
+**Since then.** [Tokens are in the store](../tokens-in-the-store.md), which removed the cause.
+
 **Tests.** `backups/old_backup_keeps_a_leavers_drafts_shut.py`. `backups/old_backup_passes_on_a_revoked_tokens_drafts.py` makes its backup within the hour, and is expected to fail.

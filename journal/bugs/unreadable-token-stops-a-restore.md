@@ -12,4 +12,6 @@ Found by an independent tester (a model). `0b2438d0` brought it: the program fro
 
 **Fix.** A file that cannot be read is judged by its id alone, as before. One that is a copy still stops the restore, since it might recover with its secret.
 
-**Test.** `backups/unreadable_token_stops_a_restore.py`
+**Since then.** [Tokens are in the store](../tokens-in-the-store.md), which removed the cause.
+
+**Test.** `upgrades/unreadable_token_stops_the_upgrade.py`

@@ -10,4 +10,6 @@ Found by an independent tester (a model). It is fixed.
 
 **Fix.** The list of tokens leaves that one out.
 
-**Test.** `backups/unreadable_token_stops_backups.py`
+**Since then.** [Tokens are in the store](../tokens-in-the-store.md), which removed the cause.
+
+**Test.** `upgrades/unreadable_token_stops_the_upgrade.py`

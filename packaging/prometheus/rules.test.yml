@@ -80,6 +80,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'splitmesh_token_suspended{instance="bad",token="payroll"}', values: '1x30'}
+    alert_rule_test:
+      - alertname: SplitmeshTokenSuspended
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, token: payroll, severity: critical}
+            exp_annotations: {summary: "The token payroll is suspended. Resume it or revoke it."}
+
+  - interval: 1m
+    input_series:
       - {series: 'splitmesh_outbox_full{instance="bad"}', values: '1x30'}
       - {series: 'splitmesh_outbox_full{instance="good"}', values: '0x30'}
     alert_rule_test:

@@ -33,6 +33,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A recipient has taken none of its mail for a day."}
 
+      - alert: SplitmeshTokenSuspended
+        expr: splitmesh_token_suspended == 1
+        labels: {severity: critical}
+        annotations: {summary: "The token {{ $labels.token }} is suspended. Resume it or revoke it."}
+
       - alert: SplitmeshOutboxFull
         expr: splitmesh_outbox_full == 1
         labels: {severity: critical}

@@ -204,14 +204,12 @@ pub fn run(command: Command) -> Result<Report> {
             Ok(Report::new(&key, json!({ "recovery_key": key })))
         }
         Command::Adopt { holder: Holder { dir }, recovery_key } => {
-            let (lacking, tokens) = office::adopt(&Folder::at(dir), &folder::read_recovery_key(&recovery_key)?)
+            let lacking = office::adopt(&Folder::at(dir), &folder::read_recovery_key(&recovery_key)?)
                 .context("cannot take over the data")?;
             if lacking > 0 {
                 remark!("Only other members had {lacking} bodies, keys or drafts, which now read as damaged.");
             }
-            if !tokens.is_empty() {
-                remark!("Make these scoped tokens again, and they keep their drafts: {}.", tokens.join(", "));
-            }
+            remark!("{}", crate::manage::token::ALL_SUSPENDED);
             done("The data is now encrypted for this office's key alone. The office can be started.")
         }
     }

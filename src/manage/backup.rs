@@ -102,18 +102,12 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
         bail!("a member that is paused, or of another version, seems to run at {address}: stop every member first");
     }
     let progress = output::spinner("restoring");
-    let tokens = office::restore(&folder, start.chain(backup), recovery_key.as_ref())?;
+    office::restore(&folder, start.chain(backup), recovery_key.as_ref())?;
     drop(progress);
     if credentials.is_some() {
         say!("It is an office of one machine again. Erase the other members' folders, and make members afresh.");
     }
-    if !tokens.is_empty() {
-        say!(
-            "These tokens may have been revoked, so their secrets no longer work: {}. Make each scoped token again \
-             under its old name: it gets a new secret, and keeps its drafts and sent copies.",
-            tokens.join(", ")
-        );
-    }
+    say!("{}", super::token::ALL_SUSPENDED);
     say!("Restored {}. The office can be started now.", folder.data_path().display());
     Ok(ExitCode::SUCCESS)
 }

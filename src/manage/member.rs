@@ -10,6 +10,7 @@ pub use survey::{Concern, Survey};
 use crate::client::OfficeDir;
 use crate::output::{self, say};
 use anyhow::{Context, Result, ensure};
+use splitmesh_api::{Revocations, Suspension};
 use splitmesh_group::{Connector, MemberId, Seat, admin, zone_name};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::member_connector;
@@ -164,12 +165,15 @@ pub fn run(command: Command) -> Result<ExitCode> {
             announce(&seat, &new)?;
         }
         Command::Remove { office, old: Leaver { member, lose_mail } } => {
-            let credentials = Credentials::required(&Folder::at(office.dir))?;
+            let folder = Folder::at(office.dir);
+            let credentials = Credentials::required(&folder)?;
             let survey = Survey::take(&credentials)?;
-            if survey.awaits_forgotten(member) {
+            let is_forgotten = survey.awaits_forgotten(member);
+            (!is_forgotten).then(|| survey.address_of(member)).transpose()?;
+            lose_mail.then(|| suspend_tokens(&[&folder])).transpose()?;
+            if is_forgotten {
                 return give_up_forgotten(&credentials, member, lose_mail).map(|()| ExitCode::SUCCESS);
             }
-            survey.address_of(member)?;
             let progress = output::spinner("copying away what it holds");
             admin::remove(&credentials.seat, &credentials.connector, member, lose_mail)?;
             drop(progress);
@@ -195,6 +199,14 @@ pub fn run(command: Command) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// What is given up may hold a revocation. Each of these members tells the others.
+fn suspend_tokens(members: &[&Folder]) -> Result<()> {
+    let suspension = Suspension::draw()?;
+    members.iter().try_for_each(|folder| Revocations::of(folder).suspend_all(suspension))?;
+    remark!("{}", super::token::ALL_SUSPENDED);
+    Ok(())
 }
 
 fn give_up_forgotten(Credentials { seat, connector }: &Credentials, member: MemberId, lose_mail: bool) -> Result<()> {

@@ -52,6 +52,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
              idempotency keys are lost, and read as `corrupt`."
         );
     }
+    if args.lose_mail {
+        say!("{}", super::token::ALL_SUSPENDED);
+    }
     say!("Repaired {}. Check that disk. The office can be started now.", folder.data_path().display());
     Ok(ExitCode::SUCCESS)
 }

@@ -222,7 +222,10 @@ fn a_token_works_from_its_creation_until_it_is_revoked() {
     assert_eq!([status_of("/metrics"), status_of("/v1/inbox")], [200, 403]);
     let listed = office.run(&["token", "list"]).ok().stdout();
     assert_eq!(listed, "hr          can send, read on channels leave, pay\nprometheus  can metrics on all channels");
-    assert!(!fs::read_to_string(office.dir.join("token-prometheus.toml")).unwrap().contains(&token[11..]));
+    for file in [&office.dir, &office.dir.join("data")].into_iter().flat_map(|dir| fs::read_dir(dir).unwrap()) {
+        let bytes = fs::read(file.unwrap().path()).unwrap_or_default();
+        assert!(!String::from_utf8_lossy(&bytes).contains(&token[28..]));
+    }
 
     office.run(&["token", "create", "hr", "--can", "admin"]).fails_with("already");
     office.run(&["token", "create", "../x", "--can", "admin"]).fails_with("a token's name");

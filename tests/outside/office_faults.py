@@ -90,8 +90,8 @@ class OfficeFaults(Faults):
         """A copy of the whole folder runs beside the office, with no clients. That excuses nothing."""
         node, folder = self.random.choice(self.nodes[1:]), self.shelf / "twin"
         self.take_down([node])
-        # The first two come and go, and a socket cannot be copied.
-        shutil.copytree(node.folder, folder, ignore=shutil.ignore_patterns("*token-*", ".*", "api.sock"))
+        # Hidden files come and go, and a socket cannot be copied.
+        shutil.copytree(node.folder, folder, ignore=shutil.ignore_patterns(".*", "api.sock"))
         self.resume([node])
         sleep(2)
         change_setting(folder, "api", "127.0.0.1:0")

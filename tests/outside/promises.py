@@ -537,7 +537,9 @@ def may_await_lost_mail(facts: Facts, office: str) -> bool:
 
 def tokens(facts: Facts) -> Breaches:
     for use in facts.history.token_uses:
-        if use.status not in (*NO_SERVICE, 401 if use.is_revoked else 200):
+        # A rollback of the whole office suspends its tokens.
+        is_suspended = use.status == 401 and facts.during("rollback", use.office, 0, use.end)
+        if use.status not in (*NO_SERVICE, 401 if use.is_revoked else 200) and not is_suspended:
             yield f"{use.office} gave {use.status} to a {'revoked' if use.is_revoked else 'new'} token at {use.end:.2f}"
 
 

@@ -3,23 +3,50 @@
 import hashlib
 import json
 from random import Random
-from threading import Event
+from threading import Event, Lock
 from typing import Any
 
 from clients import JOBS, Outcome, Reader, call, entry_of
-from history import Call, Claim, Collect, Read, Release
+from history import Call, Claim, Collect, Read, Release, TokenUse
+from processes import Office
+
+REINSTATING = Lock()
+
+
+def reinstate(office: Office) -> Outcome | None:
+    """As its administrator would after a rollback, which suspends the token or loses it. Gives a call that failed."""
+    outcome, _ = call(office, "POST", "/v1/tokens/workers/resume")
+    if outcome[3] == 204:
+        outcome, _ = call(office, "GET", "/v1/token", headers={"Authorization": f"Bearer {office.worker_token}"})
+    if outcome[3] not in (401, 404):
+        return None if outcome[3] == 200 else outcome
+    scope = json.dumps({"name": "workers", "can": ["read"], "channels": [JOBS]}).encode()
+    for method, path, body in ("DELETE", "/v1/tokens/workers", b""), ("POST", "/v1/tokens", scope):
+        outcome, answer = call(office, method, path, body)
+        if outcome[3] not in (200, 204, 404):
+            return outcome
+    office.worker_token = json.loads(answer)["token"]
+    return None
 
 
 class Worker:
     """Collects only what the office's reader has listed, so that every check of listings holds for jobs too."""
 
-    def __init__(self, name: str, reader: Reader, token: str, seed: int) -> None:
-        self.reader, self.office, self.history, self.token = reader, reader.office, reader.history, token
+    def __init__(self, name: str, reader: Reader, seed: int) -> None:
+        self.reader, self.office, self.history = reader, reader.office, reader.history
         self.random = Random(f"{seed} worker {name}")
 
     def call(self, method: str, path: str, body: bytes = b"") -> tuple[Outcome, bytes]:
-        headers = {"Authorization": f"Bearer {self.token}"} | ({"Content-Type": "application/json"} if body else {})
-        return call(self.office, method, path, body, headers)
+        while True:
+            token, kind = self.office.worker_token, {"Content-Type": "application/json"} if body else {}
+            outcome, answer = call(self.office, method, path, body, {"Authorization": f"Bearer {token}"} | kind)
+            if outcome[3] != 401:
+                return outcome, answer
+            with REINSTATING:
+                if token == self.office.worker_token:
+                    self.history.token_uses.append(TokenUse(*outcome, False))
+                    if (failed := reinstate(self.office)) is not None:
+                        return failed, b""
 
     def run(self, hurry: Event, stop: Event) -> None:
         while not stop.wait(0.05):
@@ -67,4 +94,4 @@ def workers_of(reader: Reader, count: int, seed: int) -> list[Worker]:
         node = office.any_member
         scope = ("--can", "read", "--channel", JOBS)
         office.worker_token = node.run("token", "create", "--dir", node.folder, "workers", *scope).strip()
-    return [Worker(f"{office.name}.{number}", reader, office.worker_token, seed) for number in range(count)]
+    return [Worker(f"{office.name}.{number}", reader, seed) for number in range(count)]

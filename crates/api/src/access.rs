@@ -10,11 +10,12 @@ use crate::error::{Error, Result};
 use crate::types::{Code, DEFAULT_CHANNEL, Right};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use splitmesh_node::runtime::Precondition;
 use splitmesh_protocol::store::{Account, Author, Payer};
 use splitmesh_store::SentRow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tokens::{Permit, Scope, Token, Tokens, Way, name_of};
+use tokens::{Scope, Token, Tokens, Way, name_of};
 
 #[derive(Clone)]
 pub struct Access {
@@ -25,26 +26,17 @@ pub struct Access {
 
 impl Access {
     pub fn of(tokens: &Arc<Tokens>, secret: &str) -> Result<Self> {
-        let scoped = if tokens.is_own(secret) {
-            None
-        } else {
-            Some(tokens.find(secret).map_err(unchecked)?.ok_or_else(unauthorized)?)
-        };
+        let scoped = if tokens.is_own(secret) { None } else { Some(in_force(tokens.find(secret))?) };
         Ok(Self { scoped: scoped.map(Arc::new), tokens: tokens.clone() })
     }
 
-    /// Fails if the token has been revoked since the request began.
+    /// Fails if the token has been revoked or suspended since the request began.
     pub fn confirm(&self) -> Result<()> {
-        let is_in_force = self.scoped.as_ref().map_or(Ok(true), |token| self.tokens.still_has(token));
-        is_in_force.map_err(unchecked)?.then_some(()).ok_or_else(unauthorized)
+        self.scoped.iter().try_for_each(|token| in_force(self.tokens.find_again(token)).map(drop))
     }
 
-    pub fn permit(&self) -> Result<Permit> {
-        self.scoped
-            .as_ref()
-            .map_or(Ok(Some(Permit::Unconditional)), |token| self.tokens.permit(token))
-            .map_err(unchecked)?
-            .ok_or_else(unauthorized)
+    pub fn permit(&self) -> Result<Option<Precondition>> {
+        self.confirm().map(|()| self.scoped.as_deref().map(Token::is_unchanged))
     }
 
     pub fn name(&self) -> Option<&str> {
@@ -155,6 +147,13 @@ pub(crate) fn unchecked(error: anyhow::Error) -> Error {
     let is_elsewhere = matches!(error.downcast_ref(), Some(splitmesh_store::Error::Unavailable(_)));
     let code = if is_elsewhere { Code::Busy } else { Code::Internal };
     Error::new(code, "the office cannot read its tokens just now: try again")
+}
+
+fn in_force(found: anyhow::Result<Option<Token>>) -> Result<Token> {
+    let token = found.map_err(unchecked)?.ok_or_else(unauthorized)?;
+    let advice = "this token is suspended, since the office may have lost a revocation: \
+        its administrator ends that with `splitmesh token resume`";
+    if token.is_suspended { Err(Error::new(Code::Unauthorized, advice)) } else { Ok(token) }
 }
 
 fn unauthorized() -> Error {

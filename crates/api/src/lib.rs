@@ -28,7 +28,9 @@ mod state;
 mod types;
 
 pub use access::proof;
-pub use access::tokens::{Scope, TokenFiles, Way, check_name as check_token_name};
+pub use access::tokens::{
+    Revocations, Scope, StoppedTokens, Suspension, Way, check_name as check_token_name, keep_listed_in_backup,
+};
 pub use members::group::{GroupStatus, MemberStatus, Phase, Role};
 pub use outbox::tus::subject_in_metadata;
 pub use server::Server;

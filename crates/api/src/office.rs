@@ -234,8 +234,8 @@ impl Office {
     ) -> Answer<Vec<Admission>> {
         let (permit, tenure) = (permit()?, Tenure::current());
         let in_tenure = tenure.as_ref().map(Tenure::precondition).transpose()?;
-        let provided = provided.into_iter().chain(permit.precondition()).chain(in_tenure).collect();
-        let outcome = self.handle.write(operation, provided, (memory, permit)).await?;
+        let provided = provided.into_iter().chain(permit).chain(in_tenure).collect();
+        let outcome = self.handle.write(operation, provided, memory).await?;
         if matches!(outcome, Err(Failure::Outdated)) {
             caller()?;
         }

@@ -48,6 +48,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/members", bare(post(founding::found)))
         .route("/v1/tokens", bare(post(manage::create).get(manage::list)))
         .route("/v1/tokens/{name}", bare(delete(manage::revoke)))
+        .route("/v1/tokens/{name}/resume", bare(post(manage::resume)))
         .route("/v1/audit", get(audit::export))
         .route("/v1/audit/coverage", bare(get(audit::coverage)))
         .route("/v1/audit/received", bare(get(audit::received)))

@@ -4,7 +4,7 @@
 
 pub mod tls;
 
-use crate::access::tokens::Tokens;
+use crate::access::tokens::{Tokens, manage};
 use crate::http::budget::Budget;
 use crate::inbox::claim::Index;
 use crate::inbox::parts::Listener;
@@ -61,7 +61,7 @@ impl Server {
         let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
         let api = Arc::new(Api {
             claims: Index::new(&office).into(),
-            tokens: Arc::new(Tokens::open(folder, &office)?),
+            tokens: Arc::new(Tokens::open(folder, office.shared_reader(), office.group().is_some())?),
             office: Office::new(office, outbox, settings.spares_give_way),
             traffic,
             busy: Default::default(),
@@ -89,7 +89,8 @@ impl Server {
         runtime.spawn(crate::inbox::rereading::run(api.clone()));
         runtime.spawn(crate::outbox::staging::sweep(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
-        runtime.spawn(crate::access::tokens::manage::keep_marking_revocations(api.clone()));
+        runtime.spawn(manage::suspend_on_rollback(api.clone()));
+        runtime.spawn(manage::keep_in_step(api.clone()));
         let tokens = api.tokens.clone();
         runtime.spawn(crate::admin::roster::fellows::keep_level(api.clone()));
         let router = router(api.clone());
@@ -102,7 +103,7 @@ impl Server {
             runtime.spawn(accept_local(local, router.clone(), connections.clone()));
             runtime.spawn(OptionFuture::from(listener.map(|listener| accept(listener, tls, router, connections))));
             let _ = runtime.block_on(stopped);
-            let _ = tokens.mark_revocations();
+            let _ = tokens.copy_revocations_out();
         })?;
         Ok(Self { address, folder: folder.clone(), stop, thread })
     }

@@ -351,6 +351,8 @@ pub struct NamedToken {
     pub read_channels: Option<std::collections::BTreeSet<String>>,
     /// `None` for half of the outbox.
     pub outbox_mb: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub suspended: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -51,22 +51,16 @@ pub struct Backups {
     watchers: Watchers,
     /// For a member.
     peers: Option<(MemberId, Arc<dyn Peers>)>,
-    tokens: Vec<String>,
 }
 
 impl Backups {
     pub(crate) fn new(dir: PathBuf, key: DiskKey, cipher: Arc<Cipher>, pins: Pins, watchers: Watchers) -> Self {
-        Self { dir, key, cipher, pins, watchers, peers: None, tokens: Vec::new() }
+        Self { dir, key, cipher, pins, watchers, peers: None }
     }
 
     /// From here on its readers and backups have all that the members hold.
     pub fn for_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Self {
         Self { peers: Some((member, peers)), ..self }
-    }
-
-    /// By name and id, those that are kept outside the store.
-    pub fn naming_tokens(self, tokens: Vec<String>) -> Self {
-        Self { tokens, ..self }
     }
 
     /// Goes over to the store that `fresh` backs up.
@@ -103,7 +97,7 @@ impl Backups {
     pub fn write(&self, out: impl Write) -> Result<()> {
         let reader = self.reader(0)?;
         reader.db.fail_if_lacking(0..=u64::MAX)?;
-        self.write_with(out, reader.copies(), Loss::UnreadableHistory, Ranges::default(), Some(self.tokens.clone()))
+        self.write_with(out, reader.copies(), Loss::UnreadableHistory, Ranges::default(), true)
     }
 
     /// For another member. It leaves the catalog as it is, and what that lists with its holders. It fails at a bad
@@ -112,17 +106,17 @@ impl Backups {
     pub fn write_snapshot(&self, out: impl Write) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
         let left_out = unless_damaged(db.old_spans())?.map_or_else(|| db.lacking(), Ok)?;
-        self.write_with(out, None, Loss::Blocks, left_out, None)
+        self.write_with(out, None, Loss::Blocks, left_out, false)
     }
 
-    /// Only a backup has `tokens`, and so a colophon.
+    /// Only a backup has a colophon.
     fn write_with(
         &self,
         out: impl Write,
         gather_from: Option<&Copies>,
         loss: Loss,
         left_out: Ranges,
-        tokens: Option<Vec<String>>,
+        has_colophon: bool,
     ) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
         let (mut stream, salvage) =
@@ -159,11 +153,11 @@ impl Backups {
                         columns: vec![Column::Integer(address), Column::Blob(&row)],
                     })?)
                 })?,
-                None if *name == "totals" && tokens.is_some() => {
+                None if *name == "totals" && has_colophon => {
                     let row = db.cipher.seal(&(db.totals()?, HAS_COLOPHON));
                     stream.send_entry(&Entry::Row { table, columns: vec![Column::Blob(&row)] })?
                 }
-                None if *name == "records" && tokens.is_some() => send_records_without_keys(&db, table, &mut stream)?,
+                None if *name == "records" && has_colophon => send_records_without_keys(&db, table, &mut stream)?,
                 None => send_table(&db, (table, name), &mut stream, salvage)?,
             }
         }
@@ -185,7 +179,7 @@ impl Backups {
         if !damaged.is_empty() {
             self.name_in_log(&damaged)?;
         }
-        Ok(stream.finish(lacks, tokens.map(|tokens| (&*self.cipher, tokens)))?)
+        Ok(stream.finish(lacks, has_colophon.then_some(&*self.cipher))?)
     }
 
     /// The stream must not name them, since that part of it is not encrypted.

@@ -135,14 +135,19 @@ impl Store {
 impl Commit<'_> {
     pub fn apply(&mut self, command: &Command) -> Result<Vec<Change>> {
         if matches!(command, Command::Start { .. }) {
-            self.put_record(RecordKey::Replication, None)?;
-            self.put_record(RecordKey::Members, None)?;
+            self.leave_group()?;
         }
         // Its refusal tells a worker that the lease is over.
         if matches!(command, Command::ExtendLeases(_)) && self.has_unstored_lapse() {
             self.keep_time();
         }
         self.apply_in(self.context(), command)
+    }
+
+    /// A member's store that goes on alone counts as newly old each time that it is opened, until this is done.
+    pub fn leave_group(&mut self) -> Result<()> {
+        self.put_record(RecordKey::Replication, None)?;
+        self.put_record(RecordKey::Members, None)
     }
 
     pub(crate) fn has_unstored_lapse(&self) -> bool {

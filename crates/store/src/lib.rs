@@ -153,6 +153,8 @@ pub struct Store {
     key_size: KeySize,
     /// It has been restored, copied or set back since its last start.
     is_newly_old: bool,
+    /// Its last commit was made in another file.
+    was_moved: bool,
 }
 
 impl Store {
@@ -180,6 +182,16 @@ impl Store {
     /// The rows of the outbox whose content has been released.
     pub fn released_rows(&self) -> u64 {
         self.totals.header.outbox_messages - self.usage.messages()
+    }
+
+    /// Whether it has been restored, copied or set back since it was last written to.
+    pub fn is_newly_old(&self) -> bool {
+        self.is_newly_old
+    }
+
+    /// The same for a member's, which counts as old only if it has nobody to catch up with.
+    pub fn was_moved(&self) -> bool {
+        self.was_moved
     }
 
     /// Running time.

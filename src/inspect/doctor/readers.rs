@@ -1,19 +1,29 @@
-//! Mail that reads as delivered, though no person's link and no program's token shows it.
+//! Tokens that are suspended, and mail that reads as delivered though no person's link and no program's token shows it.
 
 use super::Finding;
-use crate::client::{Client, OfficeDir};
+use crate::client::Client;
 use crate::output::some_of;
 use anyhow::Result;
 use splitmesh_api::{InboxChannel, InboxChannels, NamedToken, Right, Way};
 
-pub fn examine(client: &Client) -> Result<Option<Finding>> {
-    let tokens = match crate::manage::token::all(&OfficeDir { dir: client.dir.clone() }) {
-        Ok(tokens) => tokens,
+pub fn examine(client: &Client) -> Result<Vec<Finding>> {
+    match client.get::<Vec<NamedToken>>("tokens", &[]) {
+        Ok(tokens) => Ok(suspended(&tokens).into_iter().chain(unread_mail(client, &tokens)?).collect()),
         Err(error) => {
-            let advice = "Run `splitmesh token list`, and revoke any token that is damaged.";
-            return Ok(Some(Finding::warning("inbox", "tokens_unreadable", format!("{error:#}"), advice)));
+            let advice = "No scoped token may work. See the office's log, and check its disk.";
+            Ok(vec![Finding::warning("inbox", "tokens_unreadable", format!("{error:#}"), advice)])
         }
-    };
+    }
+}
+
+fn suspended(tokens: &[NamedToken]) -> Option<Finding> {
+    let names = Vec::from_iter(tokens.iter().filter(|token| token.suspended).map(|token| &*token.name));
+    let detail = format!("suspended, since a revocation may have been lost: {}", names.join(", "));
+    let advice = "Run `splitmesh token resume NAME` for each that should work, and `token revoke NAME` for the rest.";
+    (!names.is_empty()).then(|| Finding::warning("tokens", "tokens_suspended", detail, advice))
+}
+
+fn unread_mail(client: &Client, tokens: &[NamedToken]) -> Result<Option<Finding>> {
     let readers = Vec::from_iter(tokens.iter().filter(|token| token.can.contains(&Right::Read)).map(NamedToken::scope));
     let unread: Vec<_> = (client.get::<InboxChannels>("inbox/channels", &[])?.channels.iter())
         .filter(|mail| !readers.iter().any(|reader| reader.opens(Way::Read, &mail.channel)))

@@ -61,6 +61,7 @@ pub fn add(folder: &Folder, own: Option<(&str, Option<SocketAddr>)>, new: &Newco
 pub fn replace(folder: &Folder, credentials: &Credentials, old: &Leaver, new: &Newcomer) -> Result<Seat> {
     let Credentials { seat, connector } = credentials;
     with_folder(folder, new, || {
+        old.lose_mail.then(|| super::suspend_tokens(&[folder, &Folder::at(&new.out)])).transpose()?;
         let seat = admin::replace(seat, connector, old.member, &new.address, old.lose_mail)?;
         // One that is made again keeps its zone, and nobody could log another.
         if seat.member == old.member { Ok(seat) } else { into_zone(seat, connector, new) }

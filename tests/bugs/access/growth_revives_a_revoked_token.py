@@ -18,7 +18,7 @@ def test():
     net.ready()
     thief, safe = hub.scoped("laptop", "--can", "send,read"), net.home / "safe"
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
+    for pattern in "identity.key", "settings.toml", "token", "roster":
         for path in hub.dir.glob(pattern):
             shutil.copy(path, safe)
     must("token", "revoke", "--dir", hub.dir, "laptop")
@@ -38,6 +38,8 @@ def test():
     status, body = second.call("GET", path, token=thief.token)
     if status != 401:
         return f"at the new member, the revoked token reads {body}. The first lists {hub.cli('token list').out!r}"
+    if "laptop" in hub.tokens():
+        return "the revoked token is only suspended, and could be resumed"
 
 
 run(test)

@@ -22,7 +22,12 @@ def test():
     net.healthy()
     switch(member, "slow_sync")
     revoking = spawn(member.command("token revoke", "stolen-laptop"))
-    until(lambda: any(member.dir.glob("token-*.ended")) or revoking.poll() is not None, 60, "it does not begin", 0.002)
+    until(
+        lambda: any(member.dir.glob("revocations/[0-9a-f]*")) or revoking.poll() is not None,
+        60,
+        "it does not begin",
+        0.002,
+    )
     if not CONTROL:
         member.kill()
     say("`token revoke` exits", revoking.wait(120))

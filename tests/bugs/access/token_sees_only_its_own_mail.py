@@ -38,7 +38,7 @@ def test():
     a, b, c = net.offices
     net.ready()
     b.stop()
-    payroll, nosy = a.scoped("payroll", *SCOPE), a.scoped("nosy", *SCOPE)
+    payroll, nosy = (a.scoped(name, *SCOPE, program=release("0.5")) for name in ("payroll", "nosy"))
     old, own_old = payroll.send(b, b"", "&subject=salaries"), nosy.send(b, b"")
     net.down()
     for node in [a, c, *net.relays]:

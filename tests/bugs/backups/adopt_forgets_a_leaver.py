@@ -1,4 +1,3 @@
-# Expected to fail: is not private
 """As restore_forgets_a_leaver.py, but a successor adopts the former office's `data`. Omar has left. A letter to him
 must still be private, or a reply could reach a namesake.
 

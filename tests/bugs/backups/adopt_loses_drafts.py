@@ -1,5 +1,5 @@
-"""docs/encryption.md gives a successor `restore` or `key adopt`. After the first, a scoped token that is made again
-under its name keeps its drafts (docs/operations.md).
+"""docs/encryption.md gives a successor `restore` or `key adopt`. After the first, a scoped token that is resumed
+keeps its drafts (docs/operations.md).
 
 The successor adopts the former office's `data`. --control: it restores a backup.
 """
@@ -35,7 +35,7 @@ def test():
         said = must("key", "adopt", "--dir", successor.dir, "--recovery-key", recovery)
     successor.configure(f'api = "{successor.address}"')
     successor.start()
-    tokens = must("token", "create", "--dir", successor.dir, *STAFF), (successor.dir / "token").read_text().strip()
+    tokens = must("token", "resume", "--dir", successor.dir, *STAFF), (successor.dir / "token").read_text().strip()
     if not any(b"three days" in successor.call("GET", f"/v1/mail/{DRAFT}", token=token)[1] for token in tokens):
         return f"no token opens the draft, and the command said only: {said}"
 

@@ -1,5 +1,5 @@
-"""The files that docs/operations.md names are saved. A token is revoked, and the office's own is changed as docs/api.md
-says. The system's disk is lost, and `data` survives. The office is started before the tokens' files are put back.
+"""An office's files are saved under 0.7. After the upgrade a token is revoked, and the office's own is changed. The
+system's disk is lost, and `data` survives. The office is started before the tokens' files are put back.
 
 --control: the office's own token stays.
 """
@@ -8,19 +8,21 @@ import os
 import shutil
 
 from rig.network import Network
-from rig.program import must
+from rig.program import must, release
 from rig.verdict import CONTROL, run
 
 
 def test():
-    net = Network(2, 48)
+    net = Network(2, 48, program=(old := release("0.7")))
     net.ready()
     office, safe = net.offices[0], net.home / "safe"
-    thief = office.scoped("laptop", "--can", "send,read")
+    thief = office.scoped("laptop", "--can", "send,read", program=old)
     safe.mkdir(0o700)
     for name in "identity.key", "settings.toml", "token", "roster":
         shutil.copy(office.dir / name, safe)
     record = shutil.copy(office.dir / "token-laptop.toml", net.home)
+    net.down()
+    net.start()
     must("token", "revoke", "--dir", office.dir, "laptop")
     if not CONTROL:
         (office.dir / "token").write_text(os.urandom(32).hex())

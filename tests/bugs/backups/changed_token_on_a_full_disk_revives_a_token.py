@@ -22,7 +22,7 @@ def test():
     office.start()
     thief, colleague = (office.scoped(name, "--can", "send,read") for name in ("laptop", "amina"))
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
+    for pattern in "identity.key", "settings.toml", "token", "roster":
         for path in office.dir.glob(pattern):
             shutil.copy(path, safe)
     must("token", "revoke", "--dir", office.dir, "laptop")

@@ -38,6 +38,8 @@ def test():
     net.start()
     if 200 in (got := answers("/v1/inbox/" + deliver(field, hub, b"sent after the revocation"))):
         return f"the revoked token reads new mail: the members answer {got}"
+    if "laptop" in hub.tokens():
+        return "the revoked token is only suspended, and could be resumed"
 
 
 run(test)

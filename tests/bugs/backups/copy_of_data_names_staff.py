@@ -1,5 +1,4 @@
-# Expected to fail: tokens-in-use names
-"""docs/encryption.md: a copy of `data` shows no names. One token is made while the office runs, and one is revoked.
+"""docs/encryption.md: a copy of the folder shows no names. One token is made while the office runs, and one is revoked.
 
 Hiding them must cost no draft. So the office's own token is changed after the folder's files were saved, the disk is
 lost, and the saved files are put back beside `data`. Each token, kept or made again, must have just its own draft.
@@ -19,7 +18,7 @@ RIGHTS, NAMES = ("--can", "send,read"), ("amina-okafor", "besa-krasniqi", "chidi
 
 
 def shown_in(office):
-    files = {file.name: file.read_bytes() for file in office.data.iterdir() if file.is_file()}
+    files = {file: bytes(file) + file.read_bytes() for file in office.dir.rglob("*") if file.is_file()}
     found = [f"{file} names {name}" for file, content in files.items() for name in NAMES if name.encode() in content]
     return ", ".join(found)
 
@@ -35,7 +34,7 @@ def test():
     staying = b.scoped(stayer, *RIGHTS)
     drafts = {leaver: [], stayer: [draft(staying, [a], "Half a report.")]}
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
+    for pattern in "identity.key", "settings.toml", "token", "roster":
         for path in b.dir.glob(pattern):
             shutil.copy(path, safe)
 
@@ -45,7 +44,8 @@ def test():
     b.start()
     if not items(staying, "drafts"):
         return "a token has lost its draft with the change of the office's own"
-    drafts[newcomer] = [draft(b.scoped(newcomer, *RIGHTS), [a], "First notes.")]
+    living = {stayer: staying, newcomer: b.scoped(newcomer, *RIGHTS)}
+    drafts[newcomer] = [draft(living[newcomer], [a], "First notes.")]
     must("token", "revoke", "--dir", b.dir, leaver)
     b.stop()
     if shown := shown_in(b):
@@ -58,7 +58,7 @@ def test():
     b.token = (b.dir / "token").read_text().strip()
     b.start()
     for name, own in drafts.items():
-        token = staying if name == stayer else b.scoped(name, *RIGHTS)
+        token = living.get(name) or b.scoped(name, *RIGHTS)
         if (found := [item["id"] for item in items(token, "drafts")]) != own:
             return f"{name} has the drafts {found}, and not {own}"
     b.stop()

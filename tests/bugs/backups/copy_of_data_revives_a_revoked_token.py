@@ -1,5 +1,4 @@
-"""docs/operations.md: keep a copy of `token-*.toml` and four other files. A token whose file comes from that copy "may
-have been revoked since, so it loses its secret". "A copy of `data` also serves" in place of a backup.
+"""docs/operations.md: keep a copy of four files. "A copy of `data` also serves" in place of a backup.
 
 Trigger: those files are copied, a token is revoked, and `data` is copied after that, while the office is stopped. The
 disk is lost, and both copies are put back. --control: a backup is taken and restored instead.
@@ -18,7 +17,7 @@ def test():
     net.ready()
     thief, safe, backup = b.scoped("laptop", "--can", "send,read"), net.home / "safe", net.home / "backup"
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
+    for pattern in "identity.key", "settings.toml", "token", "roster":
         for path in b.dir.glob(pattern):
             shutil.copy(path, safe)
     must("token", "revoke", "--dir", b.dir, "laptop")
@@ -38,6 +37,8 @@ def test():
     status, body = thief.call("GET", f"/v1/inbox/{id}")
     if status != 401:
         return f"a token that was revoked before `data` was copied reads {body}"
+    if "laptop" in b.tokens():
+        return "the revoked token is only suspended, and could be resumed"
 
 
 run(test)

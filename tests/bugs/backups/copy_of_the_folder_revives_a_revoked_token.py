@@ -1,8 +1,5 @@
-"""docs/operations.md: a token whose file comes from a copy loses its secret. "Starting a copy of the folder with no
-`data`, or with a copy of `data`, ends those secrets too."
-
-Trigger: the copy is made with `token*`, which also takes `tokens-in-use`. A token is revoked, and `data` is copied
-after that. The disk is lost, and both copies are put back. --control: the copy is made with `token token-*`.
+"""The saved files are copied with `revocations`. A token is revoked, and `data` is copied after that. The disk is lost,
+and both copies are put back. The token must be gone. --control: the copy leaves `revocations` out.
 """
 
 import shutil
@@ -19,9 +16,11 @@ def test():
     net.ready()
     thief, safe = b.scoped("laptop", "--can", "send,read"), net.home / "safe"
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "roster", "token", "token-*" if CONTROL else "token*":
+    for pattern in "identity.key", "settings.toml", "roster", "token":
         for path in b.dir.glob(pattern):
             shutil.copy(path, safe)
+    if not CONTROL:
+        shutil.copytree(b.dir / "revocations", safe / "revocations")
     must("token", "revoke", "--dir", b.dir, "laptop")
     need(thief.call("GET", "/v1/inbox")[0] == 401, "the token is not revoked")
     b.stop()
@@ -32,6 +31,8 @@ def test():
     status, body = thief.call("GET", "/v1/inbox/" + deliver(a, b, b"sent after the revocation"))
     if status != 401:
         return f"the revoked token reads {body}"
+    if "laptop" in b.tokens():
+        return "the revoked token is only suspended, and could be resumed"
 
 
 run(test)

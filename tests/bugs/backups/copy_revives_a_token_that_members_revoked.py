@@ -1,5 +1,5 @@
-"""The saved files are copied with `token*`. The office grows, revokes a token, and shrinks to one member. After that
-`data` is copied. The disk is lost, and both copies are put back. The token must get 401.
+"""The saved files are copied with `revocations`. The office grows, revokes a token, and shrinks to one member. After
+that `data` is copied. The disk is lost, and both copies are put back. The token must get 401.
 
 --control: the office never grows.
 """
@@ -18,9 +18,10 @@ def test():
     net.ready()
     thief, safe = hub.scoped("laptop", "--can", "send,read"), net.home / "safe"
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "roster", "token*":
+    for pattern in "identity.key", "settings.toml", "roster", "token":
         for path in hub.dir.glob(pattern):
             shutil.copy(path, safe)
+    shutil.copytree(hub.dir / "revocations", safe / "revocations")
     if not CONTROL:
         net.add()
         net.healthy(spare=0)
@@ -39,6 +40,8 @@ def test():
     status, body = thief.call("GET", "/v1/inbox/" + deliver(field, hub, b"sent after the revocation"))
     if status != 401:
         return f"the revoked token reads {body}"
+    if "laptop" in hub.tokens():
+        return "the revoked token is only suspended, and could be resumed"
 
 
 run(test)

@@ -19,7 +19,7 @@ def test():
     thief, safe = b.scoped("laptop", "--can", "send,read"), net.home / "safe"
     desk = b.scoped("desk", "--can", "read")
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
+    for pattern in "identity.key", "settings.toml", "token", "roster":
         for path in b.dir.glob(pattern):
             shutil.copy(path, safe)
     must("token", "revoke", "--dir", b.dir, "laptop")

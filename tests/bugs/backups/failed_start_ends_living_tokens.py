@@ -1,5 +1,5 @@
-"""docs/operations.md: a whole folder that was copied at one moment keeps its tokens' secrets. After such a move the
-office's own token is changed to one that is too short, so a start fails. The operator corrects that.
+"""docs/operations.md: after a move to another disk, a token that is resumed keeps its secret. Before the first start
+the office's own token is changed to one that is too short, so a start fails. The operator corrects that.
 
 --control: there is no such start.
 """
@@ -9,6 +9,7 @@ import shutil
 
 from rig.disks import copy_folder
 from rig.network import Network
+from rig.program import must
 from rig.verdict import CONTROL, need, run
 
 
@@ -25,6 +26,7 @@ def test():
         need(office.launch().wait(120) and office.said("must hold one token"), "the start does not fail")
     (office.dir / "token").write_text(os.urandom(32).hex())
     office.start()
+    must("token", "resume", "--dir", office.dir, "amina")
     if (status := staff.call("GET", "/v1/inbox")[0]) != 200:
         return f"a living token gets {status}"
 

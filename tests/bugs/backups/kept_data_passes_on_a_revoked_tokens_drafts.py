@@ -1,6 +1,6 @@
 """The files that docs/operations.md names are saved. Then the link `desk` is revoked and made for another person. Each
-has written a draft. The system's disk is lost, `data` survives, and the saved files are put back beside it. `desk` is
-made again, as the log says. It must have the second person's draft, and not the first one's.
+has written a draft. The system's disk is lost, `data` survives, and the saved files are put back beside it. `desk`
+must have the second person's draft, and not the first one's.
 
 --control: a new backup is restored in place of `data`.
 """
@@ -19,11 +19,11 @@ def test():
     net.ready()
     drafts = {draft(b.scoped(*link), [a], "A complaint about my successor."): "the revoked token's"}
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
+    for pattern in "identity.key", "settings.toml", "token", "roster":
         for path in b.dir.glob(pattern):
             shutil.copy(path, safe)
     must("token", "revoke", "--dir", b.dir, "desk")
-    drafts[draft(b.scoped(*link), [a], "Half a report.")] = "its own"
+    drafts[draft(second := b.scoped(*link), [a], "Half a report.")] = "its own"
     must("backup", "--dir", b.dir, "--out", net.home / "backup")
     b.stop()
     b.data.rename(net.home / "data")
@@ -34,8 +34,10 @@ def test():
     else:
         (net.home / "data").rename(b.data)
     net.start()
-    if (shown := [drafts[item["id"]] for item in items(b.scoped(*link), "drafts")]) != ["its own"]:
-        return f"the drafts of the token that was made again are {shown}"
+    if CONTROL:
+        must("token", "resume", "--dir", b.dir, "desk")
+    if (shown := [drafts[item["id"]] for item in items(second, "drafts")]) != ["its own"]:
+        return f"the drafts of the second person are {shown}"
 
 
 run(test)

@@ -1,5 +1,4 @@
-"""docs/operations.md: "Beside the very `data` that the office last used, only the tokens that were revoked lose" their
-secrets. The files are saved under 0.6, which then revokes the office's only token. The office is upgraded and runs. The
+"""The files are saved under 0.6, which then revokes the office's only token. The office is upgraded and runs. The
 system's disk is lost, `data` survives, and the saved files are put back beside it.
 
 --control: the office has another token too.

@@ -1,23 +1,25 @@
-"""The files that docs/operations.md names are saved, and a token is revoked. The system's disk is lost, and `data`
+"""An office's files are saved under 0.7. After the upgrade a token is revoked. The system's disk is lost, and `data`
 survives. The office is started before the tokens' files are put back. --control: it is started after that.
 """
 
 import shutil
 
 from rig.network import Network
-from rig.program import must
+from rig.program import must, release
 from rig.verdict import CONTROL, run
 
 
 def test():
-    net = Network(2, 48)
+    net = Network(2, 48, program=(old := release("0.7")))
     net.ready()
     office, safe = net.offices[0], net.home / "safe"
-    thief = office.scoped("laptop", "--can", "send,read")
+    thief = office.scoped("laptop", "--can", "send,read", program=old)
     safe.mkdir(0o700)
     for name in "identity.key", "settings.toml", "token", "roster":
         shutil.copy(office.dir / name, safe)
     record = shutil.copy(office.dir / "token-laptop.toml", safe if CONTROL else net.home)
+    net.down()
+    net.start()
     must("token", "revoke", "--dir", office.dir, "laptop")
     office.stop()
     office.data.rename(safe / "data")
@@ -26,8 +28,10 @@ def test():
     office.start()
     if not CONTROL:
         shutil.copy(record, office.dir)
-    if (status := thief.call("GET", "/v1/inbox")[0]) != 401:
-        return f"the revoked token is accepted: it lists the inbox with {status}"
+    for _ in range(2):
+        if (status := thief.call("GET", "/v1/inbox")[0]) != 401:
+            return f"the revoked token is accepted: it lists the inbox with {status}"
+        office.restart()
 
 
 run(test)

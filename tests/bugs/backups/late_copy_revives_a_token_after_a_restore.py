@@ -1,6 +1,5 @@
-# Expected to fail: the revoked token is accepted
-"""A token's file is saved, and the token is revoked. The office loses its disk, is restored from a backup that is
-later than that, and starts. Only then is the token's file put back.
+"""A token's file is saved under 0.7, and after the upgrade the token is revoked. The office loses its disk, is
+restored from a backup that is later than that, and starts. Only then is the token's file put back.
 
 --control: it is put back before the restore.
 """
@@ -8,19 +7,21 @@ later than that, and starts. Only then is the token's file put back.
 import shutil
 
 from rig.network import Network
-from rig.program import must
+from rig.program import must, release
 from rig.verdict import CONTROL, need, run
 
 
 def test():
-    net = Network(2, 48)
+    net = Network(2, 48, program=(old := release("0.7")))
     net.ready()
     office, safe = net.offices[0], net.home / "safe"
-    thief = office.scoped("laptop", "--can", "send,read")
+    thief = office.scoped("laptop", "--can", "send,read", program=old)
     safe.mkdir(0o700)
     for name in "identity.key", "settings.toml", "token", "roster":
         shutil.copy(office.dir / name, safe)
     record = shutil.copy(office.dir / "token-laptop.toml", safe if CONTROL else net.home)
+    net.down()
+    net.start()
     must("token", "revoke", "--dir", office.dir, "laptop")
     need(thief.call("GET", "/v1/inbox")[0] == 401, "the token is not revoked")
     must("backup", "--dir", office.dir, "--out", net.home / "backup")
@@ -32,8 +33,10 @@ def test():
     office.ready()
     if not CONTROL:
         shutil.copy(record, office.dir)
-    if (status := thief.call("GET", "/v1/inbox")[0]) != 401:
-        return f"the revoked token is accepted: it lists the inbox with {status}"
+    for _ in range(2):
+        if (status := thief.call("GET", "/v1/inbox")[0]) != 401:
+            return f"the revoked token is accepted: it lists the inbox with {status}"
+        office.restart()
 
 
 run(test)

@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token is accepted
 """A token's file is saved under 0.6, which then revokes it. The office is upgraded and runs. The system's disk is lost,
 `data` survives, and the office starts. Only then is the token's file put back.
 
@@ -32,8 +31,10 @@ def test():
     net.start()
     if not CONTROL:
         shutil.copy(record, office.dir)
-    if (status := office.call("GET", "/v1/inbox", token=stolen)[0]) != 401:
-        return f"the revoked token is accepted: it lists the inbox with {status}"
+    for _ in range(2):
+        if (status := office.call("GET", "/v1/inbox", token=stolen)[0]) != 401:
+            return f"the revoked token is accepted: it lists the inbox with {status}"
+        office.restart()
 
 
 run(test)

@@ -6,7 +6,7 @@
 import json
 
 from rig.network import Network
-from rig.program import cli, must
+from rig.program import must
 from rig.verdict import CONTROL, need, run
 
 DRAFT, LETTER = "a" * 32, "b" * 32
@@ -38,14 +38,11 @@ def test():
     (hub.data).rename(hub.dir / "data.old")
     print(must("restore", "--dir", hub.dir, net.home / "office.backup"))
     hub.start()
-    answers = {"the token that wrote them": seen(staff), "the office's own token": seen(hub)}
-    again = cli("token", "create", "--dir", hub.dir, "staff", "--can", "send,read")
-    if again.returncode == 0:
-        staff.token = again.out
-        answers["a new token of that name"] = seen(staff)
-    print(answers)
-    if [True, True] not in answers.values():
-        return f"after a restore that exited 0, no token opens the draft or the sent copy (draft, sent copy): {answers}"
+    if any(seen(staff)):
+        return "the token is not suspended"
+    must("token", "resume", "--dir", hub.dir, "staff")
+    if seen(staff) != [True, True]:
+        return f"the token that was resumed opens only this of its draft and its sent copy: {seen(staff)}"
 
 
 run(test)

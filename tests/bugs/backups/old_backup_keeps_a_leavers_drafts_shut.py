@@ -49,7 +49,7 @@ def test():
     must("delegate", "succeed", "--dir", delegate, hub.name, "--key", key)
     must("roster", "update", "--dir", successor.dir, delegate)
     must("restore", "--dir", successor.dir, "--recovery-key", recovery, net.home / "backup")
-    namesake, colleague = (successor.scoped(name, *RIGHTS) for name in drafts)
+    namesake, colleague = successor.scoped("amina", *RIGHTS), successor.resumed("besa", *RIGHTS)
     successor.configure(f'api = "{successor.address}"')
     successor.start()
     if items(namesake, "drafts"):

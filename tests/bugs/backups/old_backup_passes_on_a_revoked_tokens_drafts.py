@@ -1,4 +1,3 @@
-# Expected to fail: opens the draft of one that was revoked
 """Drafts belong to one token (docs/page.md). One is revoked under 0.6, and a backup is made at once. A successor
 restores it, and gives the name to another person.
 
@@ -31,6 +30,10 @@ def test():
     must("delegate", "succeed", "--dir", delegate, hub.name, "--key", key)
     must("roster", "update", "--dir", successor.dir, delegate)
     must("restore", "--dir", successor.dir, "--recovery-key", recovery, net.home / "backup")
+    if "amina" in successor.tokens():
+        if not successor.cli("token create", *STAFF).returncode:
+            return "a suspended token gives way to a namesake unasked"
+        must("token", "revoke", "--dir", successor.dir, "amina")
     namesake = successor.scoped(*STAFF)
     successor.configure(f'api = "{successor.address}"')
     successor.start()

@@ -1,7 +1,7 @@
 """Omar leaves before a backup, and Bea after it. The disk is lost, and the backup is restored into a copy of the folder
 from before either had a link. Letters to them must still be private, or a reply could reach a namesake.
 
---control: the folder keeps its tokens' files.
+--control: the folder keeps `revocations`.
 """
 
 import shutil
@@ -23,8 +23,8 @@ def test():
     must("token", "revoke", "--dir", hub.dir, "bea")
     hub.stop()
     shutil.rmtree(hub.data)
-    for file in [] if CONTROL else [*hub.dir.glob("token-*"), hub.dir / "tokens-in-use"]:
-        file.unlink()
+    if not CONTROL:
+        shutil.rmtree(hub.dir / "revocations")
     must("restore", "--dir", hub.dir, net.home / "backup")
     hub.start()
     hub.ready()

@@ -1,5 +1,5 @@
-"""The saved files are copied with `token*`, and a token is revoked. Later the office is restored from a new backup,
-and after that `data` is copied. The disk is lost, and both copies are put back. The token must get 401.
+"""The saved files are copied with `revocations`, and a token is revoked. Later the office is restored from a new
+backup, and after that `data` is copied. The disk is lost, and both copies are put back. The token must get 401.
 
 --control: the office was never restored.
 """
@@ -18,9 +18,10 @@ def test():
     net.ready()
     thief, safe = b.scoped("laptop", "--can", "send,read"), net.home / "safe"
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "roster", "token*":
+    for pattern in "identity.key", "settings.toml", "roster", "token":
         for path in b.dir.glob(pattern):
             shutil.copy(path, safe)
+    shutil.copytree(b.dir / "revocations", safe / "revocations")
     must("token", "revoke", "--dir", b.dir, "laptop")
     need(thief.call("GET", "/v1/inbox")[0] == 401, "the token is not revoked")
     if not CONTROL:
@@ -37,6 +38,8 @@ def test():
     status, body = thief.call("GET", "/v1/inbox/" + deliver(a, b, b"sent after the revocation"))
     if status != 401:
         return f"the revoked token reads {body}"
+    if "laptop" in b.tokens():
+        return "the revoked token is only suspended, and could be resumed"
 
 
 run(test)

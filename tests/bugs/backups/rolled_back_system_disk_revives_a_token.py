@@ -1,4 +1,4 @@
-"""docs/operations.md: "Beside the very `data` that the office last used", revoked tokens lose their secrets.
+"""A revocation holds while either `data` or the rest of the folder has it.
 
 `data` has a disk of its own. A token is revoked, and then the system's disk goes back to an earlier snapshot, as after
 a bad update. Hard links stand for that, since they keep the inodes. --control: its files come back as copies.

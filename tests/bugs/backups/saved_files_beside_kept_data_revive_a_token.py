@@ -18,7 +18,7 @@ def test():
     net.ready()
     thief, safe, data = b.scoped("laptop", "--can", "send,read"), net.home / "safe", net.home / "data"
     safe.mkdir(0o700)
-    for pattern in "identity.key", "settings.toml", "token", "token-*.toml", "roster":
+    for pattern in "identity.key", "settings.toml", "token", "roster":
         for path in b.dir.glob(pattern):
             shutil.copy(path, safe)
     must("token", "revoke", "--dir", b.dir, "laptop")

@@ -1,5 +1,5 @@
-"""CHANGELOG.md: after a restore "into a folder in which 0.7 has never run", `restore` names the scoped tokens. Each
-that is made again under its name keeps its drafts (docs/operations.md). A successor restores a backup of 0.6.
+"""A scoped token that is resumed after a restore keeps its drafts (docs/operations.md). A successor restores a backup
+of 0.6.
 
 --control: a backup of this version.
 """
@@ -29,7 +29,7 @@ def test():
     must("delegate", "succeed", "--dir", delegate, hub.name, "--key", key)
     must("roster", "update", "--dir", successor.dir, delegate)
     said = must("restore", "--dir", successor.dir, "--recovery-key", recovery, net.home / "backup")
-    tokens = must("token", "create", "--dir", successor.dir, *STAFF), (successor.dir / "token").read_text().strip()
+    tokens = must("token", "resume", "--dir", successor.dir, *STAFF), (successor.dir / "token").read_text().strip()
     successor.configure(f'api = "{successor.address}"')
     successor.start()
     if not any(b"three days" in successor.call("GET", f"/v1/mail/{DRAFT}", token=token)[1] for token in tokens):

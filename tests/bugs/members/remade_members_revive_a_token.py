@@ -1,4 +1,3 @@
-# Expected to fail: the revoked token reads
 """docs/api.md: "Revoking a token ends its requests and leases at once". A restore voids those that may be revoked.
 
 A token is revoked while member 1 is off. The two others are lost with their disks, and are made again as

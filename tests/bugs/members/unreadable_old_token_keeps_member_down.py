@@ -1,4 +1,4 @@
-"""An office with a scoped token has grown, so its tokens are in its store. Reads of that token's old file then fail.
+"""An office with a scoped token has grown, so its tokens are in its store. Reads of the file that 0.7 left of it fail.
 The first member must still start. --control: they do not fail.
 """
 
@@ -15,6 +15,7 @@ def test():
     net.add()
     net.healthy(spare=0)
     hub.stop()
+    (hub.dir / "token-kobo.toml").write_text("can = []\n")
     fault = [] if CONTROL else ["-e", "inject=read:error=EIO"]
     strace = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=read", "-P", hub.dir / "token-kobo.toml"]
     with hub.log.open("ab") as log:

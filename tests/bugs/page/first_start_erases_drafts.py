@@ -2,7 +2,7 @@
 first start erases for good each scoped token's drafts that were last saved over 30 days ago, though no token was
 revoked.
 
-The `token-*.toml` files are copied back after that start. --control: they are copied back before it.
+The token is resumed after that start. --control: before it.
 """
 
 import shutil
@@ -35,12 +35,14 @@ def test():
     office.stop()
     old = office.dir.rename(net.home / "old")
     office.dir.mkdir(0o700)
-    for name in ("identity.key", "settings.toml", "token", "roster", *(["token-staff.toml"] if CONTROL else [])):
+    for name in ("identity.key", "settings.toml", "token", "roster"):
         shutil.copy(old / name, office.dir)
     must("restore", "--dir", office.dir, net.home / "backup")
+    if CONTROL:
+        must("token", "resume", "--dir", office.dir, "staff")
     office.start()
     time.sleep(2)
-    shutil.copy(old / "token-staff.toml", office.dir)
+    must("token", "resume", "--dir", office.dir, "staff")
     need(staff.call("GET", "/v1/token")[0] == 200, "the token does not work")
     if not has_draft():
         return f"the token works again, and its draft is gone: {staff.call('GET', f'/v1/mail/{DRAFT}')}"

@@ -7,8 +7,9 @@ import os
 from rig.mail import deliver, draft, items, send_draft
 from rig.office import MIB, letter
 from rig.page_timers import serve, serve_until, switch_off_for
+from rig.program import must
 from rig.times import DAY, HOUR, World
-from rig.verdict import CONTROL, need, run, until
+from rig.verdict import CONTROL, SetUpFailed, need, run, until
 
 
 class Desk:
@@ -105,6 +106,14 @@ def remove_letter_that_then_grows(laptop, hq):
     return first
 
 
+def is_free(office, to, id):
+    try:
+        office.draft(to, id, "another draft")
+    except SetUpFailed:
+        return False
+    return True
+
+
 def faults(net):
     desk = Desk(net)
     laptop, hq = desk.laptop, desk.hq
@@ -118,11 +127,15 @@ def faults(net):
     staff = {name: laptop.scoped(name, "--can", "send,read") for name in "abc"}
     for name, person in staff.items():
         person.draft(hq, name * 32, "a private draft")
-    token_files = {name: (laptop.dir / f"token-{name}.toml").rename(net.home / name) for name in "ab"}
+    for name in "ab":
+        must("token", "revoke", "--dir", laptop.dir, name)
+    (laptop.dir / "revocations" / "suspensions" / "1").touch()
 
     def has_draft(name):
-        if name in token_files:
-            token_files[name].rename(laptop.dir / f"token-{name}.toml")
+        """Nobody opens a revoked token's draft, but its id stays taken. The third token is only suspended."""
+        if name in "ab":
+            return not is_free(laptop, hq, name * 32)
+        must("token", "resume", "--dir", laptop.dir, name)
         return staff[name].call("GET", f"/v1/mail/{name * 32}")[0] == 200
 
     recent_file, old_file = drop_file(laptop, hq), drop_file(laptop, hq)

@@ -11,7 +11,7 @@ from collections import Counter
 from pathlib import Path
 
 from .node import Node
-from .program import must
+from .program import PROGRAM, must
 from .verdict import need, until
 
 MIB = 1 << 20
@@ -62,11 +62,22 @@ class Office(Node):
         """This office in another folder: a new member, a successor or a copy."""
         return Office(self.name, folder, api or self.address, self.token, self.log.parent)
 
-    def scoped(self, name, *flags):
+    def scoped(self, name, *flags, program=PROGRAM):
         """The office as seen through a new scoped token."""
         seen = copy.copy(self)
-        seen.token = must("token", "create", "--dir", self.dir, name, *flags)
+        seen.token = must("token", "create", "--dir", self.dir, name, *flags, program=program)
         return seen
+
+    def resumed(self, name, *flags):
+        """The office as seen through a suspended token that is given a new secret and this scope."""
+        seen = copy.copy(self)
+        seen.token = must("token", "resume", "--dir", self.dir, name, *flags)
+        return seen
+
+    def tokens(self):
+        """Whether each is suspended, by name."""
+        listed = map(json.loads, must("token", "list", "--dir", self.dir, "--json").splitlines())
+        return {token["name"]: token.get("suspended", False) for token in listed}
 
     def call(self, method, path, body=None, headers=None, token=None, timeout=30, **more_headers):
         headers = (headers or {}) | {name.replace("_", "-"): value for name, value in more_headers.items()}

@@ -1,5 +1,4 @@
-"""docs/operations.md: "A scoped token whose file comes from your copy may have been revoked since, so it loses its
-secret, and `restore` names it."
+"""A restore brings no revoked token back.
 
 Under 0.6 a stolen token is revoked, and made again under its name. After the upgrade the saved files are copied into
 the folder, as `cp` does it, and a new backup is restored. --control: the token is replaced after the upgrade.

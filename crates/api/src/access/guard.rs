@@ -1,8 +1,7 @@
 //! What every request passes through. The one rule on revocation is here: a token is checked again whenever its
-//! request takes bytes in or gives bytes out, and once a second while it waits. Each of its writes needs a [`Permit`].
+//! request takes bytes in or gives bytes out, and once a second while it waits. Each of its writes needs a [`permit`].
 
 use super::Access;
-use super::tokens::Permit;
 use crate::error::{Error, Result};
 use crate::http::encoding;
 use crate::members::peers::{catch_up, vouch};
@@ -20,7 +19,7 @@ use futures_util::future::{Either, select};
 use hyper::body::{Frame, SizeHint};
 use splitmesh_group::{Phase, Status};
 use splitmesh_node::http::{Connection, Holder};
-use splitmesh_node::runtime::Failure;
+use splitmesh_node::runtime::{Failure, Precondition};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -57,9 +56,9 @@ pub fn caller() -> Result<Option<Access>> {
     caller.iter().try_for_each(Access::confirm).map(|()| caller)
 }
 
-/// Hold it for as long as a change that this task has begun can take effect.
-pub fn permit() -> Result<Permit> {
-    Caller::current().map_or(Ok(Permit::Unconditional), |caller| caller.access.permit())
+/// What each of this task's writes must rest on.
+pub fn permit() -> Result<Option<Precondition>> {
+    Caller::current().map_or(Ok(None), |caller| caller.access.permit())
 }
 
 /// For work that a request hands to another task.

@@ -1,33 +1,46 @@
 //! The office's tokens. A scoped one reads `NAME.ID.SECRET`, and only a record of its digest and scope is kept.
 //!
-//! Records are read at each use, so a token works, and stops working, at once.
+//! Records are documents of the store, and are read at each use, so a token works, and stops working, at once.
+//! Whenever the store may have lost a revocation, a new *term* begins. A token of an earlier term is suspended.
+//!
+//! | part | job |
+//! | --- | --- |
+//! | `changes` | The edits that make, resume, suspend and revoke tokens |
+//! | `manage`, `stopped` | Committing those at a running office, and at a stopped one |
+//! | `revocations` | What must outlast the store |
+//! | `import` | The files of earlier versions |
 
-mod files;
+mod changes;
+mod import;
 pub mod manage;
-mod restoring;
+mod revocations;
+mod stopped;
 
-pub use files::TokenFiles;
+pub use import::keep_listed_in_backup;
+pub use revocations::{Revocations, Suspension};
+pub use stopped::StoppedTokens;
 
-use crate::types::{Right, check_channel};
-use anyhow::{Context, Result, anyhow, ensure};
+use crate::types::{NamedToken, Right, check_channel};
+use anyhow::{Context, Result, ensure};
 use aws_lc_rs::{constant_time, digest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitmesh_node::folder::Folder;
-use splitmesh_node::runtime::{Handle, Precondition};
+use splitmesh_node::runtime::Precondition;
 use splitmesh_store::{DocumentEdit, Reader};
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::sync::{Arc, Weak};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tokio::sync::Notify;
 
 const DOCUMENT_PREFIX: &str = "token/";
 /// See [`Tokens::first_revoked`].
 const REVOKED_PREFIX: &str = "revoked-token/";
 /// An empty document for each name of which a personal link has been revoked.
 const LEAVER_PREFIX: &str = "revoked-person/";
-/// An empty document for each owner that members have revoked, and one that names the latest.
+/// An empty document for each owner that has been revoked, and one that names the latest.
 const ENDED_PREFIX: &str = "ended-token/";
 const LAST_ENDED: &str = "last-ended-token";
+const STANDING: &str = "standing-of-tokens";
 const LONGEST_NAME: usize = 64;
 
 /// A token's SHA-256.
@@ -78,13 +91,20 @@ impl Scope {
     pub fn opens(&self, way: Way, channel: &str) -> bool {
         self.channels_to(way).is_none_or(|mut channels| channels.any(|each| each == channel))
     }
+
+    fn check(&self) -> Result<()> {
+        let mut named = self.channels.iter().chain(&self.send_channels).chain(&self.read_channels).flatten();
+        named.try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
+        ensure!(self.outbox_mb != Some(0), "a token's part of the outbox is 1 MiB or more");
+        Ok(())
+    }
 }
 
 /// An unknown key is refused, since a misspelt `channels` would open them all.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Record {
-    /// `None` after a restore, until the token is made again.
+    /// `None` if an earlier version has left only its name and id.
     sha256: Option<Digest>,
     /// Random. A token of version 0.3 has none, and owns what is filed under its bare name.
     id: Option<String>,
@@ -93,29 +113,29 @@ struct Record {
     send_channels: Option<BTreeSet<String>>,
     read_channels: Option<BTreeSet<String>>,
     outbox_mb: Option<u64>,
+    /// In which it was made, or last resumed.
+    #[serde(default)]
+    term: String,
 }
 
 impl Record {
-    /// A new token's secret, and what is kept of it. `former` is the record that has this name, if any has.
-    fn mint(
-        name: &str,
+    fn new(
+        secret: &str,
+        id: Option<String>,
         Scope { can, channels, send_channels, read_channels, outbox_mb }: Scope,
-        former: Option<Self>,
-    ) -> Result<(String, Self)> {
-        check_name(name)?;
-        let mut named = channels.iter().chain(&send_channels).chain(&read_channels).flatten();
-        named.try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
-        ensure!(outbox_mb != Some(0), "a token's part of the outbox is 1 MiB or more");
-        let is_taken = former.as_ref().is_some_and(|former| former.sha256.is_some());
-        ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
-        let mut random = [0; 40];
-        getrandom::fill(&mut random).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
-        let id = former.map_or_else(|| Some(hex::encode(&random[32..])), |former| former.id);
-        let secret = format!("{}.{}", owner_of(name, id.as_deref()), hex::encode(&random[..32]));
-        let record =
-            Self { sha256: Some(Digest::of(&secret)), id, can, channels, send_channels, read_channels, outbox_mb };
-        Ok((secret, record))
+    ) -> Self {
+        let (sha256, term) = (Some(Digest::of(secret)), String::new());
+        Self { sha256, id, can, channels, send_channels, read_channels, outbox_mb, term }
     }
+}
+
+/// Members that come from version 0.7 have none until their first suspension.
+#[derive(Default, Serialize, Deserialize)]
+struct Standing {
+    /// Random, so that a store which has lost this document never comes back to an earlier term.
+    term: String,
+    /// Those of [`Revocations`] that have had their effect.
+    suspensions: BTreeSet<String>,
 }
 
 pub struct Token {
@@ -123,25 +143,33 @@ pub struct Token {
     /// Its name and its id.
     pub owner: String,
     pub scope: Scope,
+    /// It opens nothing, and keeps its drafts.
+    pub is_suspended: bool,
     digest: Option<Digest>,
+    term: String,
     /// Its record as it was stored.
     stored: Vec<u8>,
 }
 
 impl Token {
-    fn new(
-        name: &str,
-        Record { sha256, id, can, channels, send_channels, read_channels, outbox_mb }: Record,
-        stored: Vec<u8>,
-    ) -> Self {
-        let owner = owner_of(name, id.as_deref());
-        Self {
+    /// It is suspended until it has been held against the present term.
+    fn parse(name: &str, stored: Vec<u8>) -> Result<Self> {
+        let Record { sha256, id, can, channels, send_channels, read_channels, outbox_mb, term } =
+            serde_json::from_slice(&stored).with_context(|| format!("the record of {name} is damaged"))?;
+        Ok(Self {
             name: name.to_owned(),
-            owner,
+            owner: owner_of(name, id.as_deref()),
             scope: Scope { can, channels, send_channels, read_channels, outbox_mb },
+            is_suspended: true,
             digest: sha256,
+            term,
             stored,
-        }
+        })
+    }
+
+    /// The store puts a write and a revocation in order, so the write takes effect before that returns or not at all.
+    pub fn is_unchanged(&self) -> Precondition {
+        Precondition::new(document_of(&self.name), Some(&self.stored))
     }
 
     /// A personal link reads the channel that has its own name, and writes to some that it cannot read, or to none.
@@ -177,107 +205,56 @@ pub fn check_name(name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Makes a write take effect before its token's revocation returns, or not at all.
-pub enum Permit {
-    Unconditional,
-    /// A shared lock on the token's file, which revoking waits for.
-    Lock {
-        _file: Arc<File>,
-    },
-    /// The log puts the write and the revocation in order.
-    Provided(Precondition),
-}
-
-impl Permit {
-    pub fn precondition(&self) -> Option<Precondition> {
-        if let Self::Provided(precondition) = self { Some(precondition.clone()) } else { None }
-    }
-}
-
-/// Where the records lie.
-enum Home {
-    /// A plain office's are outside `data`, so that an old copy of that never brings a revoked token back.
-    Files(TokenFiles),
-    /// A member's are documents, so that the log makes or revokes one on every member.
-    Replica(Arc<Mutex<Reader>>),
-}
-
 /// All that the API knows of tokens, it asks here.
 pub struct Tokens {
     /// Of the file `token`.
     own: Digest,
-    home: Home,
-    /// A member too notes each revocation there.
-    files: TokenFiles,
-    /// [`LAST_ENDED`] as it was when it last did so.
-    marked_up_to: Mutex<Option<Vec<u8>>>,
-    /// By owner. A token's writes share one open file.
-    locks: Mutex<BTreeMap<String, Weak<File>>>,
+    reader: Arc<Mutex<Reader>>,
+    folder: Folder,
+    is_member: bool,
+    revocations: Revocations,
+    /// [`LAST_ENDED`] as it was when the store's revocations were last copied there.
+    copied_up_to: Mutex<Option<Vec<u8>>>,
+    /// The one may know of a revocation or a suspension that the other lacks.
+    is_out_of_step: Notify,
+    /// The term at the last look, and the tokens that were suspended in it.
+    suspended: Mutex<Option<(String, Vec<String>)>>,
 }
 
 impl Tokens {
-    pub(crate) fn open(folder: &Folder, office: &Handle) -> Result<Self> {
-        let files = TokenFiles::of(folder);
-        let home = match office.group() {
-            None => Home::Files(files),
-            Some(_) => files.void_all().map(|()| Home::Replica(office.shared_reader()))?,
-        };
+    pub(crate) fn open(folder: &Folder, reader: Arc<Mutex<Reader>>, is_member: bool) -> Result<Self> {
+        let revocations = Revocations::of(folder);
+        // An office must start on a full disk.
+        let _ = revocations.create_folders();
+        if let Some(Err(error)) = is_member.then(|| revocations.suspend_all_if_copied()) {
+            tracing::warn!(error = format!("{error:#}"), "cannot write to the office's folder");
+        }
         Ok(Self {
             own: Digest::of(&folder.token()?),
-            home,
-            files: TokenFiles::of(folder),
-            marked_up_to: Mutex::default(),
-            locks: Mutex::default(),
+            reader,
+            folder: folder.clone(),
+            is_member,
+            revocations,
+            copied_up_to: Mutex::default(),
+            is_out_of_step: Notify::new(),
+            suspended: Mutex::default(),
         })
-    }
-
-    /// A member notes the others' revocations outside `data`, so that old copies of that bring none of them back.
-    pub fn mark_revocations(&self) -> Result<()> {
-        let Home::Replica(reader) = &self.home else { return Ok(()) };
-        let (mut marked, latest) = (self.marked_up_to.lock(), reader.lock().document(LAST_ENDED)?);
-        if *marked != latest {
-            let names = reader.lock().document_names(ENDED_PREFIX)?;
-            for owner in names.iter().map(|name| &name[ENDED_PREFIX.len()..]) {
-                if !self.files.has_ended(owner)? {
-                    self.files.mark_ended(owner);
-                }
-            }
-            *marked = latest;
-        }
-        Ok(())
     }
 
     pub fn is_own(&self, secret: &str) -> bool {
         Digest::of(secret).matches(&self.own)
     }
 
-    /// The scoped token that `secret` is. This and the next three fail if the disk does, which proves no revocation.
+    /// The scoped token that `secret` is, even a suspended one. This and the next three fail if the disk does, which
+    /// proves no revocation.
     pub fn find(&self, secret: &str) -> Result<Option<Token>> {
         let (digest, Some((name, _))) = (Digest::of(secret), secret.split_once('.')) else { return Ok(None) };
-        Ok(self.named_unless_damaged(name)?.filter(|token| token.digest.is_some_and(|own| own.matches(&digest))))
+        Ok(self.named(name)?.filter(|token| token.digest.is_some_and(|own| own.matches(&digest))))
     }
 
-    pub fn still_has(&self, token: &Token) -> Result<bool> {
-        Ok(self.stored(&token.name)?.as_ref() == Some(&token.stored))
-    }
-
-    /// `None` if it has been revoked.
-    pub fn permit(&self, token: &Token) -> Result<Option<Permit>> {
-        let permit = match &self.home {
-            Home::Files(files) => {
-                let mut locks = self.locks.lock();
-                locks.retain(|_, lock| lock.strong_count() > 0);
-                let lock = match locks.get(&token.owner).and_then(Weak::upgrade) {
-                    None => files.hold(&token.name)?.map(Arc::new),
-                    held => held,
-                };
-                let Some(lock) = lock else { return Ok(None) };
-                locks.insert(token.owner.clone(), Arc::downgrade(&lock));
-                Permit::Lock { _file: lock }
-            }
-            Home::Replica(_) => Permit::Provided(Precondition::new(document_of(&token.name), Some(&token.stored))),
-        };
-        Ok(self.still_has(token)?.then_some(permit))
+    /// As it is now. `None` if its record has been revoked or changed.
+    pub fn find_again(&self, token: &Token) -> Result<Option<Token>> {
+        Ok(self.named(&token.name)?.filter(|now| now.stored == token.stored))
     }
 
     /// What proves the office to the holder of a token, who gives its [`Token::owner`]. Nobody can guess that, and
@@ -286,7 +263,7 @@ impl Tokens {
     pub fn proof_key(&self, owner: Option<&str>) -> Result<Digest> {
         let Some(owner) = owner else { return Ok(self.own) };
         let decoy = Digest(blake3::keyed_hash(&self.own.0, owner.as_bytes()).into());
-        let token = self.named_unless_damaged(name_of(owner))?.filter(|token| token.owner == owner);
+        let token = self.named(name_of(owner))?.filter(|token| token.owner == owner);
         let token = token.or(self.first_revoked(owner)?.filter(|token| token.owner == owner));
         Ok(token.and_then(|token| token.digest).unwrap_or(decoy))
     }
@@ -294,11 +271,8 @@ impl Tokens {
     /// The first token of a name that has been revoked since the upgrade to 0.5. Only that one can be older, and so
     /// have no id, or idempotency keys that are filed under its id.
     pub fn first_revoked(&self, name: &str) -> Result<Option<Token>> {
-        let stored = match &self.home {
-            Home::Files(files) => files.revoked(name)?,
-            Home::Replica(reader) => reader.lock().document(&format!("{REVOKED_PREFIX}{name}"))?,
-        };
-        Ok(stored.and_then(|stored| self.parse(name, stored).ok()))
+        let stored = self.reader.lock().document(&format!("{REVOKED_PREFIX}{name}"))?;
+        stored.map(|stored| Token::parse(name, stored)).transpose()
     }
 
     /// Whether it is or was the own channel of a personal link.
@@ -307,13 +281,13 @@ impl Tokens {
             return Ok(false);
         }
         // A restore may have left a token only its name.
-        if let Some(token) = self.named_unless_damaged(channel)?.filter(|it| it.digest.is_some() || it.is_personal()) {
+        if let Some(token) = self.named(channel)?.filter(|it| it.digest.is_some() || it.is_personal()) {
             return Ok(token.is_personal());
         }
-        let has_left = match &self.home {
-            Home::Files(files) => files.has_left(channel)?,
-            Home::Replica(reader) => reader.lock().document(&leaver_mark(channel).0)?.is_some(),
-        };
+        // One that only the folder knows to be revoked still has its record.
+        let ended = self.stored(channel)?.map(|stored| Token::parse(channel, stored)).transpose()?;
+        let has_left = self.reader.lock().document(&leaver_mark(channel).0)?.is_some();
+        let has_left = has_left || ended.is_some_and(|token| token.is_personal());
         Ok(has_left || self.first_revoked(channel)?.is_some_and(|token| token.is_personal()))
     }
 
@@ -328,48 +302,53 @@ impl Tokens {
     }
 
     pub(crate) fn all(&self) -> Result<impl Iterator<Item = Result<Token>>> {
-        let names: BTreeSet<String> = match &self.home {
-            Home::Files(files) => files.names()?,
-            Home::Replica(reader) => {
-                let documents = reader.lock().document_names(DOCUMENT_PREFIX)?;
-                documents.iter().map(|name| name[DOCUMENT_PREFIX.len()..].to_owned()).collect()
-            }
-        };
-        Ok(names.into_iter().filter_map(|name| self.named(&name).transpose()))
+        self.standing()?;
+        let documents = self.reader.lock().document_names(DOCUMENT_PREFIX)?;
+        Ok(documents.into_iter().filter_map(|document| self.named(&document[DOCUMENT_PREFIX.len()..]).transpose()))
     }
 
-    /// A stranger must not learn from a lasting error that the name exists.
-    fn named_unless_damaged(&self, name: &str) -> Result<Option<Token>> {
-        let token = self.stored(name)?.map(|stored| self.parse(name, stored)).transpose();
-        self.unless_ended(
-            token
-                .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "cannot check a token"))
-                .unwrap_or(None),
-        )
+    fn list(&self) -> Result<Vec<NamedToken>> {
+        self.all()?.map(|token| token.map(NamedToken::of)).collect()
+    }
+
+    /// Listing the tokens reads every document, and within a term no further token is suspended.
+    pub(crate) fn suspended_names(&self) -> Result<Vec<String>> {
+        let (term, mut known) = (self.term()?, self.suspended.lock());
+        let tokens: Vec<Token> = match known.take().filter(|(then, _)| Some(then) == term.as_ref()) {
+            Some((_, names)) => names.iter().filter_map(|name| self.named(name).transpose()).collect::<Result<_>>()?,
+            None => self.all()?.collect::<Result<_>>()?,
+        };
+        let names = Vec::from_iter(tokens.into_iter().filter(|token| token.is_suspended).map(|token| token.name));
+        *known = term.map(|term| (term, names.clone()));
+        Ok(names)
     }
 
     fn named(&self, name: &str) -> Result<Option<Token>> {
-        self.unless_ended(self.stored(name)?.map(|stored| self.parse(name, stored)).transpose()?)
-    }
-
-    fn unless_ended(&self, token: Option<Token>) -> Result<Option<Token>> {
-        let Some(token) = token else { return Ok(None) };
-        Ok((!self.files.has_ended(&token.owner)?).then_some(token))
-    }
-
-    fn parse(&self, name: &str, stored: Vec<u8>) -> Result<Token> {
-        let record = match &self.home {
-            Home::Files(files) => files.parse(name, &stored)?,
-            Home::Replica(_) => serde_json::from_slice(&stored)
-                .with_context(|| format!("the record of {name} is damaged: revoke that token"))?,
+        let term = self.term()?;
+        let Some(token) = self.stored(name)?.map(|stored| Token::parse(name, stored)).transpose()? else {
+            return Ok(None);
         };
-        Ok(Token::new(name, record, stored))
+        let is_suspended = token.digest.is_none() || Some(&token.term) != term.as_ref();
+        Ok((!self.revocations.has_ended(&token.owner)?).then_some(Token { is_suspended, ..token }))
+    }
+
+    /// `None` while the folder has a suspension that the store lacks.
+    fn term(&self) -> Result<Option<String>> {
+        let (Standing { term, suspensions }, _) = self.standing()?;
+        Ok(self.revocations.suspensions()?.is_subset(&suspensions).then_some(term))
+    }
+
+    /// With the document's bytes.
+    fn standing(&self) -> Result<(Standing, Option<Vec<u8>>)> {
+        let stored = self.reader.lock().document(STANDING)?;
+        ensure!(
+            stored.is_some() || self.is_member,
+            "the store has not taken the tokens in: see that its disk has room"
+        );
+        Ok((stored.as_deref().map(serde_json::from_slice).transpose()?.unwrap_or_default(), stored))
     }
 
     fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match &self.home {
-            Home::Files(files) => files.stored(name),
-            Home::Replica(reader) => Ok(reader.lock().document(&document_of(name))?),
-        }
+        Ok(self.reader.lock().document(&document_of(name))?)
     }
 }

@@ -1,9 +1,9 @@
 //! Streams a backup of the running store.
 
+use crate::App;
 use crate::access::Access;
 use crate::error::{Error, Result};
 use crate::types::Code;
-use crate::{App, TokenFiles};
 use axum::body::Body;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -20,12 +20,8 @@ pub async fn stream(api: App, access: Access) -> Result<impl IntoResponse> {
         turn.map_err(|_| Error::new(Code::Busy, "another backup is being taken: try again when it has ended"))?;
     let (chunks, mut received) = mpsc::channel(4);
     let backups = api.office.backups.clone();
-    // A member's are among its rows.
-    let tokens =
-        if api.office.group().is_some() { Ok(Vec::new()) } else { TokenFiles::of(&api.folder).to_list_in_backup() };
-    let tokens = tokens.map_err(|error| Error::new(Code::Internal, format!("{error:#}")))?;
     tokio::task::spawn_blocking(move || {
-        let written = backups.naming_tokens(tokens).write(BufWriter::with_capacity(CHUNK, Pipe(&chunks)));
+        let written = backups.write(BufWriter::with_capacity(CHUNK, Pipe(&chunks)));
         drop(turn);
         if let Err(error) = written {
             tracing::error!(%error, "a backup failed");

@@ -146,8 +146,7 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Nobody can open or erase a damaged letter, or a revoked token's. But the damage may pass, and the token's file
-    /// may only be missing, as after a restore.
+    /// Nobody can open or erase a damaged letter, or a revoked token's. But the damage may pass.
     fn letters_that_nobody_opens(&mut self, api: &Api) -> Result<()> {
         let office = self.office;
         for id in self.letters {

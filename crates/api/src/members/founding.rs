@@ -42,12 +42,10 @@ pub async fn found(api: App, access: crate::access::Access, body: Body) -> Resul
     {
         return Err(Error::bad_request("a member needs a fixed port, as in `hq-1.example.org:7481`"));
     }
-    let tokens_lock = crate::access::tokens::manage::take_in(&api).await?;
+    crate::access::tokens::manage::take_in(&api).await?;
     let group = u64::from_le_bytes(splitmesh_store::random().map_err(|error| internal(error.into()))?);
     let seat = Seat { listen, ..Seat::new(group, 1, address, Vec::new()) };
     let seat = api.office.signals.restart(Some(seat.clone())).unwrap_or(seat);
-    // The restart releases it, once the seat is written.
-    std::mem::forget(tokens_lock);
     let api = api.clone();
     tokio::spawn(async move {
         tokio::time::sleep(LAST_WORD).await;

@@ -132,6 +132,9 @@ pub async fn metrics(api: &Api) -> Result<Metrics> {
     let help = "How much of its recent time the busiest thread of this name ran, or waited for a core.";
     metrics.gauges("splitmesh_busy_fraction", help, "thread", busy);
     status.group.iter().for_each(|group| group.add_metrics(&mut metrics));
+    // The other metrics matter most when the store cannot be read.
+    let suspended = api.tokens.suspended_names().unwrap_or_default().into_iter().map(|name| (name, 1u32));
+    metrics.gauges("splitmesh_token_suspended", "1 for each scoped token that is suspended.", "token", suspended);
     let warnings = Notices::series(|kind| Some(status.warnings.iter().find(|warning| warning.kind == kind)?.count));
     metrics.counters("splitmesh_warnings_total", "Warnings, rollbacks among them.", "kind", warnings);
     Ok(metrics)

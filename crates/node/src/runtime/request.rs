@@ -29,7 +29,7 @@ pub enum Request {
 pub struct Client {
     pub operation: Operation,
     pub provided: Vec<Precondition>,
-    /// Whatever keeps the request's memory charged, and its token in force. It is dropped once the office has taken the content.
+    /// Whatever keeps the request's memory charged. It is dropped once the office has taken the content.
     pub memory: Box<dyn Send>,
     pub reply: Option<oneshot::Sender<Answer>>,
 }

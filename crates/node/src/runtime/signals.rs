@@ -60,6 +60,8 @@ pub struct Signals {
     pub awaits_epoch: watch::Sender<bool>,
     pub standing: watch::Sender<Standing>,
     pub is_outdated_lone_member: watch::Sender<bool>,
+    /// Its store may lack what the office had confirmed.
+    pub has_gone_back: watch::Sender<bool>,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
     /// What each commit did that bears on claims, and a signal for those that wait.
@@ -98,6 +100,7 @@ impl Signals {
             awaits_epoch: watch::Sender::new(false),
             standing: watch::Sender::default(),
             is_outdated_lone_member: watch::Sender::new(false),
+            has_gone_back: watch::Sender::new(false),
             inbox: watch::Sender::new(()),
             inbox_events: broadcast::Sender::new(COMMITS_KEPT),
             queue_freed: watch::Sender::new(()),

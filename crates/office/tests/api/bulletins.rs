@@ -182,7 +182,7 @@ fn a_conflict_names_no_mail_of_a_channel_that_the_token_cannot_open() {
     let ids =
         tries.map(|(first, _)| text(&old.post(&format!("/v1/{first}&channel=pay"), &key(first), b"").json(202)["id"]));
     for (channel, is_told) in [("pay", true), ("stock", false)] {
-        office.tokens().revoke("app").unwrap();
+        office.revoke("app");
         let new = office.scoped("app", &[Right::Send], &[channel]);
         for ((first, second), id) in tries.iter().zip(&ids) {
             let words =

@@ -113,6 +113,6 @@ fn a_token_neither_sees_nor_touches_other_channels() {
     reader.delete(&format!("/v1/inbox/{own}")).bytes(204);
     sender.await_state(&own, "collected");
     assert_eq!(writer.get(&format!("/v1/messages/{own}")).json(200)["channel"], "pay");
-    sender.tokens().revoke("hr").unwrap();
+    sender.revoke("hr");
     sender.scoped("hr", &[Send], &["leave"]).get(&format!("/v1/messages/{own}")).error(403, "forbidden");
 }

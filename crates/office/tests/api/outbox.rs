@@ -117,7 +117,7 @@ fn one_token_cannot_fill_the_outbox_and_every_refusal_shows() {
     let office = with_outbox(&network, 6, 100);
     eventually("it can send", || status(&office)["can_send"] == true);
     let small = Scope { can: [Right::Send].into(), outbox_mb: Some(1), ..Scope::default() };
-    let small = Client::new(office.address, office.tokens().create("small", small).unwrap());
+    let small = office.scoped_to("small", small);
     let usual = office.scoped("usual", &[Right::Send], &[]);
     assert_eq!((fill(&small, MIB), fill(&usual, MIB)), (1, 3));
     assert_eq!(usual.get("/v1/token").json(200)["can_send"], false);

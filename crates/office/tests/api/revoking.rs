@@ -4,6 +4,7 @@ use crate::harness::{Client, Network, Office, SAFE_FLEET, multipart, noise, text
 use serde_json::json;
 use splitmesh_api::Right::{Read, Send};
 use splitmesh_api::proof;
+use splitmesh_node::folder::Folder;
 use std::io::{BufRead, BufReader, Read as _, Write};
 use std::net::TcpStream;
 
@@ -28,7 +29,7 @@ fn proof_on(stream: &mut BufReader<TcpStream>, query: &str) -> String {
 fn revoked_in_mid_request(office: &Office, client: &Client, line: &str, body: &[u8]) -> String {
     let mut stream = request(client, line, &format!("Content-Length: {}\r\nExpect: 100-continue\r\n", body.len()));
     assert!(head(&mut stream).contains(" 100 "));
-    office.tokens().revoke("leaver").unwrap();
+    office.revoke("leaver");
     stream.get_mut().write_all(body).unwrap();
     head(&mut stream)
 }
@@ -78,7 +79,7 @@ fn a_stream_of_bodies_breaks_off_when_its_token_is_revoked() {
     office.await_inbox(7);
     let mut stream = request(&office.scoped("leaver", &[Read], &[]), "GET /v1/inbox/bodies", "Connection: close\r\n");
     assert!(head(&mut stream).contains(" 200 "));
-    office.tokens().revoke("leaver").unwrap();
+    office.revoke("leaver");
     let mut rest = Vec::new();
     let _ = stream.read_to_end(&mut rest);
     assert!(memchr::memmem::find(&rest, b"the last word").is_none() && !rest.ends_with(b"0\r\n\r\n"));
@@ -94,7 +95,7 @@ fn a_new_token_of_an_old_name_inherits_its_idempotency_keys_and_no_draft() {
     let first = office.scoped("desk", &[Send], &[]);
     let id = send(&first, b"a");
     assert_eq!([status_of(&first, "PUT", &draft()), status_of(&first, "GET", b"")], [204, 200]);
-    office.tokens().revoke("desk").unwrap();
+    office.revoke("desk");
     let second = office.scoped("desk", &[Send], &[]);
     assert_eq!(status_of(&second, "GET", b""), 404);
     assert_eq!(send(&second, b"a"), id);
@@ -103,10 +104,15 @@ fn a_new_token_of_an_old_name_inherits_its_idempotency_keys_and_no_draft() {
 
 #[test]
 fn a_token_of_the_last_release_keeps_what_it_owns() {
-    let office = Network::start(0).office(0);
+    let mut office = Network::start(0).office(0);
+    office.stop();
+    std::fs::remove_dir_all(office.data()).unwrap();
+    std::fs::create_dir(office.data()).unwrap();
+    std::fs::write(office.data().join(splitmesh_store::FIRST_STORE_MARK), "").unwrap();
     let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, b"desk.secret");
     let record = format!("sha256 = \"{}\"\ncan = [\"send\"]\n", hex::encode(digest));
     std::fs::write(office.dir.path().join("token-desk.toml"), record).unwrap();
+    office.start().unwrap();
     let send = |client: &Client| client.post("/v1/messages?to=office-1", &[("Idempotency-Key", "1")], b"").json(202);
     let old = Client::new(office.address, "desk.secret".into());
     let receipt = send(&old);
@@ -114,7 +120,7 @@ fn a_token_of_the_last_release_keeps_what_it_owns() {
     let mut stream = BufReader::new(TcpStream::connect(office.address).unwrap());
     let expected = proof::expected(&old.token, "1", stream.get_ref().local_addr().unwrap(), office.address);
     assert_eq!(proof_on(&mut stream, "&token=desk"), expected);
-    office.tokens().revoke("desk").unwrap();
+    office.revoke("desk");
     old.get("/v1/token").error(401, "unauthorized");
     assert_eq!(send(&office.scoped("desk", &[Send], &[]))["id"], receipt["id"]);
     assert_eq!(proof_on(&mut stream, "&token=desk"), expected, "a stranger sees the revocation");
@@ -131,8 +137,43 @@ fn healthz_answers_alike_for_names_that_exist_and_names_that_do_not() {
     assert_eq!(std::collections::BTreeSet::from_iter(&proofs).len(), 4);
     assert_eq!(queries.map(&mut proof), proofs);
 
-    std::fs::write(office.dir.path().join("token-payroll.toml"), "damaged").unwrap();
-    Client::new(office.address, "payroll.guess".into()).get("/v1/token").error(401, "unauthorized");
+    splitmesh_office::suspend_tokens(&Folder::at(office.dir.path())).unwrap();
+    assert_eq!(queries.map(&mut proof), proofs);
+    let refusal = |guess: &str| Client::new(office.address, guess.into()).get("/v1/token").error(401, "unauthorized");
+    assert_eq!(refusal("payroll.guess"), refusal("nobody.guess"));
+}
+
+#[test]
+fn a_suspended_token_opens_nothing_until_it_is_resumed_and_then_has_its_drafts() {
+    let mut office = Network::start(0).office(0);
+    let [kept, renewed, leaver] = ["kept", "renewed", "leaver"].map(|name| office.scoped(name, &[Send], &[]));
+    assert_eq!(renewed.unchecked_call("PUT", LETTER, &[], &draft()).status, 204);
+    let scope = |name: &str| json!({"name": name, "can": ["send"]}).to_string().into_bytes();
+    let resume =
+        |office: &Office, name: &str, body: &[u8]| office.post(&format!("/v1/tokens/{name}/resume"), &[], body);
+    resume(&office, "kept", &scope("kept")).error(400, "bad_request");
+
+    splitmesh_office::suspend_tokens(&Folder::at(office.dir.path())).unwrap();
+    assert!(kept.get("/v1/token").error(401, "unauthorized").contains("suspended"));
+    assert!(office.post("/v1/tokens", &[], &scope("kept")).error(400, "bad_request").contains("token resume"));
+    resume(&office, "kept", b"").bytes(204);
+    resume(&office, "renewed", &scope("kept")).error(400, "bad_request");
+    let secret = text(&resume(&office, "renewed", &scope("renewed")).json(200)["token"]);
+    assert_eq!(Client::new(office.address, secret).unchecked_call("GET", LETTER, &[], b"").status, 200);
+    let later = office.scoped("later", &[Send], &[]);
+    later.post("/v1/tokens/leaver/resume", &[], b"").error(403, "forbidden");
+
+    office.restart();
+    let status = |client: &Client| Client::new(office.address, client.token.clone()).get("/v1/token").status;
+    assert_eq!([&kept, &renewed, &leaver, &later].map(status), [200, 401, 401, 200]);
+    let suspended = || {
+        let metrics = String::from_utf8(office.get("/metrics").bytes(200)).unwrap();
+        Vec::from_iter(metrics.lines().filter(|line| line.starts_with("splitmesh_token_suspended")).map(str::to_owned))
+    };
+    assert_eq!(suspended(), ["splitmesh_token_suspended{token=\"leaver\"} 1"]);
+    office.revoke("leaver");
+    assert!(suspended().is_empty());
+    assert_eq!(office.unchecked_call("POST", "/v1/tokens/leaver/resume", &[], b"").status, 404);
 }
 
 /// Asks with the same challenge on the same connection, as only a stranger would.
@@ -147,7 +188,7 @@ fn healthz_does_not_show_when_a_token_of_a_guessed_name_is_made_or_revoked() {
     assert_eq!(proof("payroll"), before);
     let (own, expected) = (token.rsplit_once('.').unwrap().0, proof::expected(&token, "1", client, server));
     assert_eq!(proof(own), expected);
-    office.tokens().revoke("payroll").unwrap();
+    office.revoke("payroll");
     assert_eq!(proof("payroll"), before);
     assert_ne!(proof(own), expected);
 }

@@ -18,7 +18,7 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "listChannels" | "extend" => &[Read],
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],
-        "listTokens" | "createToken" | "revokeToken" => &[],
+        "listTokens" | "createToken" | "resumeToken" | "revokeToken" => &[],
         "status" | "fleet" => &[Metrics, Admin],
         "showToken" | "describe" | "health" => &[Send, Read, Metrics, Admin],
         _ => panic!("say which rights {operation} needs"),
@@ -58,7 +58,7 @@ fn idempotency_keys_belong_to_a_token() {
     let ids = [send(&office, b"a"), send(&payroll, b"b"), send(&stock, b"b")];
     assert_eq!(office.list("/v1/messages").len(), 3);
     assert_eq!(send(&payroll, b"b"), ids[1]);
-    office.tokens().revoke("payroll").unwrap();
+    office.revoke("payroll");
     payroll.get("/v1/token").error(401, "unauthorized");
 }
 
@@ -72,7 +72,7 @@ fn a_revoked_token_gets_nothing_from_a_wait_that_it_began_before() {
             .map(|(method, path)| (method, format!("{path}?wait_s=90"), &client))
             .map(|(method, path, client)| scope.spawn(move || client.call(method, &path, &[], b"")));
         crate::harness::eventually("it can send", || sender.get("/v1/status").json(200)["can_send"] == true);
-        recipient.tokens().revoke("leaver").unwrap();
+        recipient.revoke("leaver");
         sender.send("office-1", b"for those who stay");
         waits.into_iter().for_each(|wait| drop(wait.join().unwrap().error(401, "unauthorized")));
     });

@@ -131,7 +131,7 @@ fn a_lease_ends_at_once_when_it_is_released_or_its_token_is_revoked() {
     let leaver = recipient.scoped("leaver", &[Right::Read], &[]);
     let claimed = leaver.post("/v1/inbox/claim?lease_s=600", &[], b"").json(200)["messages"].take();
     assert_eq!(attempts(claimed.as_array().unwrap().clone()), [2, 2, 1]);
-    recipient.tokens().revoke("leaver").unwrap();
+    recipient.revoke("leaver");
     assert_eq!(attempts(claim(&recipient, "")), [3, 3, 2]);
 }
 

@@ -178,7 +178,7 @@ fn revoking_a_token_waits_for_its_write_that_is_being_committed() {
     std::thread::scope(|scope| {
         scope.spawn(|| client.unchecked_call("POST", "/v1/messages?to=office-1", &[], &noise(1, 10_000)));
         arrived.recv().unwrap();
-        let revoking = scope.spawn(|| office.tokens().revoke("leaver").unwrap());
+        let revoking = scope.spawn(|| office.revoke("leaver"));
         std::thread::sleep(std::time::Duration::from_millis(200));
         let has_returned = revoking.is_finished();
         drop(go_on);

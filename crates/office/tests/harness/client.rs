@@ -105,6 +105,8 @@ fn check_against_description(method: &str, path: &str, answer: &Answer) {
     let (path, query) = path.split_once('?').unwrap_or((path, ""));
     let with_id = format!("{}/{{id}}", path.rsplit_once('/').unwrap().0);
     let paths = &OPENAPI["paths"];
+    let of_token = path.strip_prefix("/v1/tokens/").map(|rest| rest.trim_start_matches(|letter| letter != '/'));
+    let with_id = of_token.map_or(with_id, |rest| format!("/v1/tokens/{{name}}{rest}"));
     let Some(operation) = paths.get(path).or(paths.get(with_id)).and_then(|item| item.get(method.to_lowercase()))
     else {
         assert!([404, 405].contains(&answer.status), "{method} {path} works, and is not described");

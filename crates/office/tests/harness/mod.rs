@@ -7,7 +7,7 @@ mod client;
 pub use client::{Answer, Client, multipart};
 
 use serde_json::Value;
-use splitmesh_api::{Right, Scope, TokenFiles};
+use splitmesh_api::{NamedToken, Right, Scope};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::{Carrier, Clock, Links, Tcp, Transport, Waker};
 use splitmesh_node::settings::OfficeSettings;
@@ -170,13 +170,16 @@ impl Office {
     /// A client with a new scoped token.
     pub fn scoped(&self, name: &str, can: &[Right], channels: &[&str]) -> Client {
         let channels = (!channels.is_empty()).then(|| channels.iter().map(|name| name.to_string()).collect());
-        let token =
-            self.tokens().create(name, Scope { can: can.iter().copied().collect(), channels, ..Scope::default() });
-        Client::new(self.address, token.unwrap())
+        self.scoped_to(name, Scope { can: can.iter().copied().collect(), channels, ..Scope::default() })
     }
 
-    pub fn tokens(&self) -> TokenFiles {
-        TokenFiles::of(&Folder::at(self.dir.path()))
+    pub fn scoped_to(&self, name: &str, scope: Scope) -> Client {
+        let wanted = serde_json::to_vec(&NamedToken::new(name.into(), scope)).unwrap();
+        Client::new(self.address, text(&self.post("/v1/tokens", &[], &wanted).json(200)["token"]))
+    }
+
+    pub fn revoke(&self, name: &str) {
+        self.delete(&format!("/v1/tokens/{name}")).bytes(204);
     }
 
     pub fn send(&self, to: &str, body: &[u8]) -> String {

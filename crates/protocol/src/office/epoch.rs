@@ -33,6 +33,8 @@ pub(super) struct Claims {
     has_stored_unwitnessed: bool,
     /// The roster shows that the office has gone on with members of which this folder knows nothing.
     is_outgrown: bool,
+    /// The roster has shown that another store had taken the place of this one.
+    was_replaced: bool,
 }
 
 impl Office {
@@ -82,6 +84,11 @@ impl Office {
     pub fn is_outdated_lone_member(&self) -> bool {
         self.claims.is_outdated()
     }
+
+    /// Whether the relays or the roster have shown that its store lacks a later run. A peer's word does not count.
+    pub fn has_gone_back(&self) -> bool {
+        self.claims.has_missed_a_start || self.claims.is_outgrown || self.claims.was_replaced
+    }
 }
 
 impl Claims {
@@ -102,6 +109,7 @@ impl Claims {
             has_missed_a_start,
             has_stored_unwitnessed: false,
             is_outgrown: false,
+            was_replaced: false,
         }
     }
 
@@ -244,6 +252,7 @@ impl Claims {
             _ if highest == u32::MAX => {}
             _ => {
                 // If the roster names another store, this one was copied back.
+                self.was_replaced |= self.held_store().is_some_and(|store| store != Epoch::store(in_roster));
                 self.stays = self.stays.filter(|store| *store == Epoch::store(in_roster));
                 let id = self.stays.map_or(self.next_id, |store| u64::from(store) << 32 | self.next_id >> 32);
                 let epoch = Epoch { number: highest + 1, id };

@@ -19,8 +19,7 @@ const FOLDER: &str = "restoring";
 #[must_use]
 pub struct Restored {
     dir: PathBuf,
-    key: DiskKey,
-    /// The name and id of each scoped token that the office had. Backups before version 0.7 do not say.
+    /// The scoped tokens that a plain office kept outside its store. Backups before version 0.7 do not say.
     pub tokens: Option<Vec<String>>,
 }
 
@@ -43,24 +42,7 @@ impl Restored {
         // A released backup is not encrypted.
         let tokens = build(backup, &folder, owner, key, recovery_key)
             .inspect_err(|_| drop(destroy(&folder).and_then(|()| fs::remove_dir(&folder))))?;
-        Ok(Self { dir: dir.to_owned(), key: key.clone(), tokens })
-    }
-
-    /// If the backup is of an office of members: the notes whose names begin so, by the rest of their names.
-    pub fn members_notes(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
-        self.documents(prefix, true)
-    }
-
-    /// The same for a plain office's backup that does not list its tokens.
-    pub fn notes_unless_tokens_are_listed(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
-        if self.tokens.is_some() { Ok(Vec::new()) } else { self.documents(prefix, false) }
-    }
-
-    fn documents(&self, prefix: &str, of_members: bool) -> Result<Vec<(String, Vec<u8>)>> {
-        let folder = self.dir.join(FOLDER);
-        let db = Database::unlock(database::connect(&folder)?, &self.key)?;
-        let bodies = crate::BodyFile::open(&folder, db.cipher.clone())?;
-        if db.replication()?.is_some() == of_members { db.notes(&bodies, prefix) } else { Ok(Vec::new()) }
+        Ok(Self { dir: dir.to_owned(), tokens })
     }
 
     pub fn put_in_place(self) -> Result<()> {
@@ -89,6 +71,7 @@ fn build(
         return Err(Error::Foreign);
     }
     upgrade::to_latest(&db, || packing.correct_rows(&db).and_then(|()| packing.correct_catalog(&db)))?;
+    let tokens = if db.replication()?.is_some() { None } else { tokens };
     let mut totals = db.totals()?;
     totals.take_over();
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;

@@ -50,7 +50,7 @@ pub enum Entry<'a> {
 pub struct Colophon {
     /// Of all that came before.
     pub digest: [u8; 32],
-    /// The name and id of each of the office's scoped tokens.
+    /// Only from version 0.7, whose plain offices kept their scoped tokens outside the store: the name and id of each.
     pub tokens: Vec<String>,
 }
 
@@ -147,12 +147,14 @@ impl<W: Write> EntryWriter<W> {
         chunks.try_for_each(|(offset, bytes)| self.send_entry(&Entry::Content { offset, bytes }))
     }
 
-    pub fn finish(mut self, lacks: Lacks, colophon: Option<(&Cipher, Vec<String>)>) -> io::Result<()> {
+    pub fn finish(mut self, lacks: Lacks, colophon: Option<&Cipher>) -> io::Result<()> {
         if lacks != Lacks::default() {
             self.add(&Entry::Lacks(lacks));
         }
-        if let Some((cipher, tokens)) = colophon {
-            self.add(&Entry::Colophon(&cipher.seal(&Colophon { digest: self.digest.finalize().into(), tokens })));
+        if let Some(cipher) = colophon {
+            self.add(&Entry::Colophon(
+                &cipher.seal(&Colophon { digest: self.digest.finalize().into(), tokens: Vec::new() }),
+            ));
         }
         self.send_entry(&Entry::End(self.digest.finalize().into()))?;
         self.out.flush()

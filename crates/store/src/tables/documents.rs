@@ -88,7 +88,7 @@ impl Database {
 }
 
 impl crate::Reader {
-    /// See [`Restored::members_notes`](crate::Restored::members_notes).
+    /// The readable documents whose names begin so, by the rest of their names.
     pub fn notes(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>> {
         self.db.notes(&self.bodies, prefix)
     }

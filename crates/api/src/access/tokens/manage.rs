@@ -1,10 +1,9 @@
-//! `/v1/tokens`: making, listing and revoking the tokens of an office of several members.
+//! `/v1/tokens`, and what a running office does about its tokens unasked.
 
-use super::{
-    DOCUMENT_PREFIX, ENDED_PREFIX, LAST_ENDED, REVOKED_PREFIX, Record, Scope, TokenFiles, check_name, document_of,
-    leaver_mark,
-};
+use super::changes::{Change, internal};
+use super::{Scope, Suspension, Token, Tokens};
 use crate::access::Access;
+use crate::access::guard::RECHECK_EVERY;
 use crate::error::{Error, Result};
 use crate::http::params::Named;
 use crate::types::{Code, NamedToken, NewToken};
@@ -12,116 +11,123 @@ use crate::{Api, App};
 use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
-use splitmesh_node::runtime::Precondition;
-use splitmesh_store::DocumentEdit;
-use std::fs::File;
-use tokio::task::spawn_blocking;
+use axum::response::{IntoResponse, Response};
+use std::sync::Arc;
 
 const LONGEST_BODY: usize = 64 << 10;
 
-/// For an office that is about to found a group: its token files take the place of any such documents.
-/// Nobody changes those files while the lock that this gives is held.
-pub async fn take_in(api: &Api) -> Result<File> {
-    let files = TokenFiles::of(&api.folder);
-    let (lock, files) = spawn_blocking(move || (files.lock(), files)).await?;
-    let lock = lock.map_err(internal)?;
-    let stale = api.office.reader().document_names(DOCUMENT_PREFIX)?;
-    let mut edits: Vec<_> = stale.into_iter().map(|name| (name, None)).collect();
-    for name in files.names().map_err(internal)? {
-        edits.extend(files.record(&name).map_err(internal)?.map(|(record, _)| edit(&name, Some(&record))));
+/// Suspends every token once the office learns that its store has gone back.
+pub async fn suspend_on_rollback(api: Arc<Api>) {
+    let mut has_gone_back = api.office.signals.has_gone_back.subscribe();
+    if has_gone_back.wait_for(|has| *has).await.is_ok() {
+        // A start that has found its store to be a copy has made this very suspension.
+        if let Err(error) = api.tokens.revocations.suspend_all(Suspension(api.office.incarnation.0)) {
+            tracing::warn!(error = format!("{error:#}"), "cannot note outside `data` that the tokens are suspended");
+        }
+        api.tokens.is_out_of_step.notify_one();
     }
-    for (name, record) in files.first_revoked().map_err(internal)? {
-        edits.push((format!("{REVOKED_PREFIX}{name}"), edit(&name, Some(&record)).1));
-    }
-    edits.extend(files.leavers().map_err(internal)?.iter().map(|name| leaver_mark(name)));
-    api.office.note(edits).await.map(|()| lock)
 }
 
-/// For a member. What fails is tried again.
-pub async fn keep_marking_revocations(api: std::sync::Arc<Api>) {
-    while api.office.group().is_some() {
-        let _ = api.tokens.mark_revocations();
-        tokio::time::sleep(crate::access::guard::RECHECK_EVERY).await;
+/// Keeps the store and the folder `revocations` in step. What fails is tried again.
+pub async fn keep_in_step(api: Arc<Api>) {
+    let (tokens, mut has_taken_in) = (&api.tokens, false);
+    loop {
+        has_taken_in = has_taken_in || take_in(&api).await.is_ok();
+        let is_in_step = commit(&api, |tokens| tokens.take_in_suspensions().map_err(internal)).await.is_ok();
+        let is_in_step = tokens.copy_revocations_out().is_ok() && is_in_step && has_taken_in;
+        let told = tokens.is_out_of_step.notified();
+        // Nothing tells a member of the others' revocations.
+        let pause = if is_in_step && api.office.group().is_none() { std::time::Duration::MAX } else { RECHECK_EVERY };
+        has_taken_in &= tokio::time::timeout(pause, told).await.is_err();
+    }
+}
+
+/// Gives the store all that only this folder knows of tokens.
+pub async fn take_in(api: &Api) -> Result<()> {
+    commit(api, |tokens| Ok((tokens.import().map_err(internal)?, ()))).await?;
+    api.tokens.erase_imported_files().map_err(internal)?;
+    crate::members::peers::catch_up(api).await?;
+    commit(api, |tokens| Ok((tokens.take_in_revocations().map_err(internal)?, ()))).await
+}
+
+async fn commit<T>(api: &Api, work_out: impl Fn(&Tokens) -> Result<(Change, T)>) -> Result<T> {
+    loop {
+        let (Change { provided, edits }, outcome) = work_out(&api.tokens)?;
+        if edits.is_empty() || api.office.note_provided(provided, edits).await? {
+            return Ok(outcome);
+        }
     }
 }
 
 pub async fn list(api: App, access: Access) -> Result<Json<Vec<NamedToken>>> {
-    admit(&api, &access)?;
-    let (names, mut tokens) = (api.office.reader().document_names(DOCUMENT_PREFIX)?, Vec::new());
-    for name in names {
-        let token = api.tokens.named(&name[DOCUMENT_PREFIX.len()..]).map_err(internal)?;
-        tokens.extend(token.map(|token| NamedToken::new(token.name, token.scope)));
-    }
-    Ok(Json(tokens))
+    admit(&access)?;
+    Ok(Json(api.tokens.list().map_err(internal)?))
 }
 
 pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToken>> {
-    admit(&api, &access)?;
+    admit(&access)?;
     let (json, _memory) = api.uploads.read(body, LONGEST_BODY).await?;
-    let token: NamedToken = serde_json::from_slice(&json).map_err(|error| Error::bad_request(error.to_string()))?;
-    let (scope, name) = (token.scope(), token.name);
-    loop {
-        let stored = api.tokens.stored(&name).map_err(internal)?;
-        let former =
-            stored.as_deref().map(serde_json::from_slice).transpose().map_err(|error| internal(error.into()))?;
-        let former = api.tokens.named(&name).map_err(internal)?.and(former);
-        let (token, record) =
-            Record::mint(&name, scope.clone(), former).map_err(|error| Error::bad_request(error.to_string()))?;
-        let is_free = Precondition::new(document_of(&name), stored.as_deref());
-        if api.office.note_provided([is_free], vec![edit(&name, Some(&record))]).await? {
-            return Ok(Json(NewToken { token }));
-        }
+    let wanted = parse(&json)?;
+    Ok(Json(NewToken { token: commit(&api, |tokens| tokens.create(&wanted.name, wanted.scope())).await? }))
+}
+
+pub async fn resume(api: App, access: Access, Named(name): Named<String>, body: Body) -> Result<Response> {
+    admit(&access)?;
+    let (json, _memory) = api.uploads.read(body, LONGEST_BODY).await?;
+    let wanted = (!json.is_empty()).then(|| parse(&json)).transpose()?;
+    if wanted.as_ref().is_some_and(|wanted| wanted.name != name) {
+        return Err(Error::bad_request("the body names another token than the path"));
     }
+    Ok(match commit(&api, |tokens| tokens.resume(&name, wanted.as_ref().map(NamedToken::scope))).await? {
+        Some(token) => Json(NewToken { token }).into_response(),
+        None => StatusCode::NO_CONTENT.into_response(),
+    })
 }
 
 pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Result<StatusCode> {
-    admit(&api, &access)?;
-    check_name(&name).map_err(|error| Error::bad_request(error.to_string()))?;
-    // One that cannot be read must still be revocable.
-    if matches!(api.tokens.stored(&name), Ok(None)) {
-        return Err(Error::new(Code::NotFound, format!("there is no token named {name}")));
+    admit(&access)?;
+    let (tokens, is_plain) = (&api.tokens, api.office.group().is_none());
+    loop {
+        let token = tokens.existing(&name)?;
+        // A member waits for the log, or it could hide a token that the others still take.
+        let has_ended = is_plain && tokens.revocations.end(&token.owner).is_ok();
+        let Change { provided, edits } = tokens.revoke(&token);
+        match api.office.note_provided(provided, edits).await {
+            Ok(true) => drop(tokens.revocations.end(&token.owner)),
+            Ok(false) if !is_plain => continue,
+            Err(error) if !has_ended => return Err(error),
+            Ok(false) | Err(_) => {}
+        }
+        tokens.is_out_of_step.notify_one();
+        return Ok(StatusCode::NO_CONTENT);
     }
-    let token = api.tokens.named(&name).ok().flatten();
-    let owner = token.as_ref().map(|token| token.owner.clone());
-    let left = token.as_ref().filter(|token| token.is_personal()).map(|_| leaver_mark(&name));
-    let first = token.filter(|_| matches!(api.tokens.first_revoked(&name), Ok(None)));
-    let kept = first.map(|token| (format!("{REVOKED_PREFIX}{name}"), Some(token.stored)));
-    let ended = owner.iter().flat_map(|owner| {
-        [(format!("{ENDED_PREFIX}{owner}"), Some(Vec::new())), (LAST_ENDED.into(), Some(owner.clone().into()))]
-    });
-    let ended = Vec::from_iter(ended);
-    api.office.note([edit(&name, None)].into_iter().chain(kept).chain(left).chain(ended).collect()).await?;
-    // No sooner, or this member could hide a token that the others still take.
-    owner.inspect(|owner| api.tokens.files.mark_ended(owner));
-    Ok(StatusCode::NO_CONTENT)
 }
 
 impl NamedToken {
     pub fn new(name: String, Scope { can, channels, send_channels, read_channels, outbox_mb }: Scope) -> Self {
-        Self { name, can, channels, send_channels, read_channels, outbox_mb }
+        Self { name, can, channels, send_channels, read_channels, outbox_mb, suspended: false }
+    }
+
+    pub(super) fn of(token: Token) -> Self {
+        Self { suspended: token.is_suspended, ..Self::new(token.name, token.scope) }
     }
 
     pub fn scope(&self) -> Scope {
-        let Self { name: _, can, channels, send_channels, read_channels, outbox_mb } = self.clone();
+        let Self { can, channels, send_channels, read_channels, outbox_mb, .. } = self.clone();
         Scope { can, channels, send_channels, read_channels, outbox_mb }
     }
 }
 
-fn admit(api: &Api, access: &Access) -> Result<()> {
-    match (access.name(), api.office.group()) {
-        (Some(_), _) => Err(Error::new(Code::Forbidden, "only the file `token` manages other tokens")),
-        (None, None) => {
-            Err(Error::bad_request("this office is no member, and keeps its tokens in files: use `splitmesh token`"))
-        }
-        (None, Some(_)) => Ok(()),
+fn parse(json: &[u8]) -> Result<NamedToken> {
+    match serde_json::from_slice(json) {
+        Ok(NamedToken { suspended: true, .. }) => Err(Error::bad_request("no token is made `suspended`")),
+        parsed => parsed.map_err(|error| Error::bad_request(error.to_string())),
     }
 }
 
-fn edit(name: &str, record: Option<&Record>) -> DocumentEdit {
-    let json = record.map(|record| serde_json::to_vec(record).expect("plain data always encodes"));
-    (document_of(name), json)
-}
-
-fn internal(error: anyhow::Error) -> Error {
-    Error::new(Code::Internal, format!("{error:#}"))
+fn admit(access: &Access) -> Result<()> {
+    match access.name() {
+        Some(_) => Err(Error::new(Code::Forbidden, "only the file `token` manages other tokens")),
+        None => Ok(()),
+    }
 }

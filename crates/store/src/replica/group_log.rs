@@ -85,11 +85,8 @@ impl Store {
         let db = Database::unlock(db, key)?;
         // Damage is for later steps to judge.
         if lacks_room_to_upgrade(&db, dir).unwrap_or(false) {
-            return Err(std::io::Error::new(
-                std::io::ErrorKind::StorageFull,
-                "an upgrade needs as much free disk as that folder takes",
-            )
-            .into());
+            let why = "No space left for an upgrade, which needs as much free disk as that folder takes";
+            return Err(std::io::Error::new(std::io::ErrorKind::StorageFull, why).into());
         }
         Ok(Some(EarlierReplica { checkpoint: upgrade::checkpoint(&db)?, outbox: fullness(&db).ok() }))
     }

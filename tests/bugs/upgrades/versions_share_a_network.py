@@ -125,17 +125,25 @@ class Agency(Mixed):
         self.cli("delegate", "ban", *through, BANNED)
         self.usable_relays -= 1
         self.cli("delegate", "observer", *through, "South")
+        # The new key would not adopt a grant that the export lacks.
+        if words := self.behind("delegate"):
+            return words
         self.cli("roster", "export", "--dir", "HQ", "change.roster")
         self.cli("network", "set-policy", "change.roster", "--spies", 19, "--jammers", 6)
         self.rotate("change.roster", through="HQ")
         self.cli("delegate", "take-over", "--dir", "new-delegate", "--office", "North")
         self.cli("delegate", "enrol", "--dir", "new-delegate", "--office", "North", "Latecomer", "--key", any_key())
-        wanted = must("roster", "show", "new-delegate", "--json", program=OLD)
-        for folder in "South", self.members[-1], self.all_relays()[-1]:
-            if not within(lambda it=folder: must("roster", "show", it, "--json", program=OLD) == wanted, 60, 0.5):
-                return f"{folder} does not come to hold what today's signers made"
+        if words := self.behind("new-delegate"):
+            return words
         if not within(lambda: self.banned_at("South") == [BANNED], 60, 0.5):
             return f"South takes {self.banned_at('South')} for banned"
+
+    def behind(self, signer):
+        """Words, unless nodes of 0.7 come to hold that signer's roster."""
+        wanted = must("roster", "show", signer, "--json", program=OLD)
+        for folder in "South", *self.members, self.all_relays()[-1]:
+            if not within(lambda it=folder: must("roster", "show", it, "--json", program=OLD) == wanted, 60, 0.5):
+                return f"{folder} does not come to hold what {signer} has signed"
 
     def banned_at(self, observer):
         relays = self.json("fleet", "--relays", "--dir", observer).get("relays", [])

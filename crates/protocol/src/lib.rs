@@ -37,7 +37,7 @@ pub use ranges::Ranges;
 pub use relay::{Relay, RelayStanding, RelayStats, Served};
 pub use shard_map::{Holder, MAX_MEMBERS, OwnedShards, Readiness, ShardMap};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};
-pub use warning::{OfficeName, Warning};
+pub use warning::{OfficeName, Unopened, Warning};
 
 /// Monotonic. For an office it is running time, which goes on from where the last run stopped.
 pub type Time = std::time::Duration;

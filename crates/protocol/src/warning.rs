@@ -83,11 +83,8 @@ pub enum Warning {
     KeyingFailed(MessageId, String),
     #[error("mail to {0} could not be sealed for its mailbox, and waits: {1}")]
     SealingFailed(OfficeName, String),
-    #[error(
-        "held mail from {0} was dropped unread, since its key or this office's has been revoked or replaced, \
-         or the mailbox altered it: if it is not sent again by itself, ask {0} for it"
-    )]
-    HeldMailDropped(OfficeName),
+    #[error("held mail from {0} was dropped unread, since {1}")]
+    HeldMailDropped(OfficeName, Unopened),
     #[error("message {0} is damaged in the store, and will not be sent")]
     Damaged(MessageId),
     #[error("the outbox was full, so it erased its copies of {0} delivered messages that nobody had collected")]
@@ -100,6 +97,21 @@ pub enum Warning {
     SendRefused(String),
     #[error("message {id} from {from} was claimed and not collected in time, and now goes alone, in attempt {attempt}")]
     LeaseLapsed { id: MessageId, from: OfficeName, attempt: u32 },
+}
+
+/// Why a parcel's message was not read, and what follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unopened {
+    #[error(
+        "its key or this office's has been revoked or replaced, or the mailbox altered it: \
+         if it is not sent again by itself, ask that office for it"
+    )]
+    KeyHasEnded,
+    #[error(
+        "it was sealed for a store or a key that this office no longer has, as after a restore or a move: \
+         it comes again by itself once that office is on"
+    )]
+    SealedForAnother,
 }
 
 impl Warning {

@@ -1,12 +1,12 @@
-# Expected to fail: held mail comes only once its sender is on
-"""Promise: held mail "arrives in the recipient's next shift", though its sender is off (docs/mailboxes.md).
+"""docs/mailboxes.md: an office that is restored or moved drops its held mail, warns `held_mail_dropped`, and gets that
+mail once its sender is on.
 
 Trigger: the stopped recipient's data is copied to a new disk, with `cp -a`. --control: it is not.
 """
 
 from rig.disks import small_disk
 from rig.network import Network
-from rig.verdict import CONTROL, run, say, within
+from rig.verdict import CONTROL, run, within
 
 
 def test():
@@ -20,10 +20,14 @@ def test():
         small_disk(b, 600)
     b.start()
     b.ready()
-    if not within(b.inbox, 30):
-        say("parcels at the mailbox:", box.get("/v1/status")["store"]["outbox_messages"])
+    if not CONTROL:
+        if not within(lambda: "held_mail_dropped" in b.logged(), 60):
+            return "held mail is dropped, and no warning says so"
         a.start()
-        return "held mail comes only once its sender is on" if within(b.inbox, 60) else "held mail never comes"
+    if not within(b.inbox, 60):
+        return "held mail never comes"
+    if CONTROL and "held_mail_dropped" in b.logged():
+        return "it warns of mail that has arrived"
 
 
 run(test)

@@ -1,5 +1,5 @@
-# Expected to fail: held mail comes only once its sender is on
-"""Promise: held mail "arrives in the recipient's next shift", though its sender is off (docs/mailboxes.md).
+"""docs/mailboxes.md: an office that is restored or moved drops its held mail, warns `held_mail_dropped`, and gets that
+mail once its sender is on.
 
 Trigger: the stopped recipient is restored from its newest backup. --control: it is not.
 """
@@ -27,9 +27,14 @@ def test():
         must("restore", "--dir", b.dir, net.home / "backup")
     b.start()
     b.ready()
-    if not within(b.inbox, 30):
+    if not CONTROL:
+        if not within(lambda: "held_mail_dropped" in b.logged(), 60):
+            return "held mail is dropped, and no warning says so"
         a.start()
-        return "held mail comes only once its sender is on" if within(b.inbox, 60) else "held mail never comes"
+    if not within(b.inbox, 60):
+        return "held mail never comes"
+    if CONTROL and "held_mail_dropped" in b.logged():
+        return "it warns of mail that has arrived"
 
 
 run(test)

@@ -1,6 +1,5 @@
-# Expected to fail: its restored sender says ('failed', 'superseded')
 """A sender is restored from a backup with a message that has waited since before its last clean stop. The recipient
-has since collected that, and mail in so many other channels that it has forgotten its digest.
+has since collected that, and mail in so many other channels that it has forgotten its cursor.
 
 --control: few other channels were used.
 """

@@ -1,7 +1,6 @@
-# Expected to fail: collected mail reads `maybe_delivered`
 """A sender is restored from a backup that has waiting mail. The recipient has since collected that, and mail in so many
 other channels that it has forgotten it. One message is past its deadline, and another's channel has been used again.
-A third is of a start that stopped cleanly, which alone has not shown this.
+A third is of a start that stopped cleanly.
 
 --control: few other channels were used.
 """

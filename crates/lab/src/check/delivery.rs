@@ -166,11 +166,14 @@ impl Reads<'_> {
     }
 
     /// Whether a message that was read may fail. Its recipient must have lost the record of delivering it, and its
-    /// sender must admit the doubt, unless it has itself forgotten what it did with the message.
+    /// sender must admit the doubt, unless it has itself forgotten what it did with the message. A sender may also doubt
+    /// a message that a restore has brought back from before it was read.
     fn nobody_could_know(&self, row: usize, read_ms: f64) -> bool {
         let message = self.rows.message(row);
         let forgot = |office| self.history.may_have_forgotten(office, message.at_ms, read_ms);
-        forgot(message.to) && (self.rows.sent[row].maybe_delivered || forgot(message.from))
+        let admits_doubt = self.rows.sent[row].maybe_delivered;
+        let is_brought_back = forgot(message.from) && self.history.times_restored_with(message.from, message.at_ms) > 0;
+        forgot(message.to) && (admits_doubt || forgot(message.from)) || admits_doubt && is_brought_back
     }
 
     /// A message that is still on its way when the run ends is late, which breaks no promise.

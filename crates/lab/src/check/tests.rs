@@ -141,7 +141,7 @@ fn only_a_senders_disk_that_alone_held_a_message_excuses_its_loss() {
 }
 
 #[test]
-fn a_failed_message_may_have_been_read_only_if_its_recipient_forgot_that_and_the_doubt_is_admitted() {
+fn a_failed_message_may_have_been_read_only_if_an_office_forgot_that_and_the_doubt_is_admitted() {
     let fail = |maybe_delivered| {
         move |case: &mut Case| {
             (case.record.sent[1].state, case.record.sent[1].maybe_delivered) = (State::Failed, maybe_delivered);
@@ -151,6 +151,9 @@ fn a_failed_message_may_have_been_read_only_if_its_recipient_forgot_that_and_the
     assert_eq!((verdict.excused.failed_yet_read, verdict.marks.maybe_delivered), (1, 1));
     expect(&[], "11001,snapshot,a,\n20000,wipe,b,\n20000,restore,a,\n", fail(false));
     expect(&[Promise::ExactlyOnce], "20000,wipe,b,\n", fail(false));
+    expect(&[], "11001,snapshot,a,\n20000,restore,a,\n", fail(true));
+    expect(&[Promise::ExactlyOnce], "11001,snapshot,a,\n20000,restore,a,\n", fail(false));
+    expect(&[Promise::ExactlyOnce], "18000,snapshot,a,\n20000,restore,a,\n", fail(true));
     for faults in ["20000,wipe,a,\n", "20000,kill,b,\n21000,start,b,\n", "18000,snapshot,b,\n20000,restore,b,\n"] {
         expect(&[Promise::ExactlyOnce], faults, fail(true));
     }

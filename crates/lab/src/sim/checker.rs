@@ -49,6 +49,7 @@ struct MessageFacts {
     sealed: bool,
     /// Its recipient's latest start when it was first sealed.
     sealed_in_start: Option<u32>,
+    first_sealed_at: Option<Nanos>,
     /// It was sealed, and its recipient then went back to a disk that did not know itself to be old.
     sealed_before_copy_back: bool,
     /// The earliest start of its recipient that its sender had last met when it keyed it. Zero for none.
@@ -90,6 +91,8 @@ struct OfficeFacts {
     starts: u32,
     started_at: Nanos,
     crashed: BTreeSet<u32>,
+    /// When it first heard the time after its last crash.
+    blind_until: Option<Nanos>,
     /// The last start that too few relays remembered the office for.
     unwitnessed: Option<u32>,
     /// The last start before its disk last went back.

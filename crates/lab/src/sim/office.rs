@@ -475,11 +475,8 @@ impl OfficeNode {
         let (store, mut for_real_store) = (process.store_context(self.id, context), Vec::new());
         let apply = |operation| match operation {
             Operation::Apply(issuer, command) if self.is_twin => {
-                if let Command::Key { .. }
-                | Command::KeyPatch(..)
-                | Command::Deliver { .. }
-                | Command::Skip(..)
-                | Command::PassCollected(..) = *command
+                if let Command::Key { .. } | Command::KeyPatch(..) | Command::Deliver { .. } | Command::Skip(..) =
+                    *command
                 {
                     let what = format!("a twin of office {} did not stand down", store.office.0);
                     context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));

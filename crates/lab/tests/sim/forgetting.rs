@@ -197,8 +197,7 @@ fn news_of_more_queues_than_a_receipt_holds_follows_in_the_next() {
 }
 
 /// The channel's cursor is forgotten and made again. Then the watermark moves on to a later incarnation.
-#[test]
-fn a_cursor_that_was_made_again_does_not_pass_delivered_mail_off_as_skipped() {
+fn fate_under_a_cursor_that_was_made_again(channels: usize) -> Option<Progress> {
     let mut sim = recipient_away(4, 4096);
     act(&mut sim, [Action::Stop(office(MAILBOX))]);
     let old = send_on(&mut sim, 0..1)[0];
@@ -212,15 +211,23 @@ fn a_cursor_that_was_made_again_does_not_pass_delivered_mail_off_as_skipped() {
         sim.run_for(seconds(5));
     };
     sim.run_for(minutes(1));
-    send_in_turn(&mut sim, 1..40);
+    send_in_turn(&mut sim, 1..channels);
     // While its message is uncollected, the cursor stays.
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
     send_in_turn(&mut sim, 0..1);
     restart(&mut sim, SENDER);
-    send_in_turn(&mut sim, 40..42);
+    send_in_turn(&mut sim, channels..channels + 2);
     sim.restore_backup(SENDER);
     sim.run_for(minutes(5));
-    assert!(matches!(sim.progress(old), Some(Progress::Failed { maybe_delivered: true, .. })));
+    sim.progress(old)
+}
+
+/// After 300 channels the watermark no longer has its digest.
+#[test]
+fn a_cursor_that_was_made_again_does_not_pass_delivered_mail_off_as_skipped() {
+    assert_eq!(fate_under_a_cursor_that_was_made_again(40), Some(Progress::Collected));
+    let fate = fate_under_a_cursor_that_was_made_again(300);
+    assert!(matches!(fate, Some(Progress::Failed { maybe_delivered: true, .. })), "{fate:?}");
 }
 
 /// The backup holds delivered mail. With a restart, the watermark is in a later incarnation than that mail's.

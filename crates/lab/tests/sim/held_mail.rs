@@ -436,9 +436,8 @@ fn the_parcel_of_collected_mail_goes_to_no_mailbox_whether_or_not_its_key_has_en
     assert!(bytes_to_mailbox(true, revoke) < 2 << 20);
 }
 
-/// Expected to fail: the relays hear of deliveries only every 30 s, so they cannot tell of this rollback.
+/// The relays hear of deliveries only every 30 s, so they cannot tell of this rollback.
 #[test]
-#[should_panic(expected = "it comes again with no mark")]
 fn a_replay_after_the_rollback_of_deliveries_that_no_relay_heard_of_is_marked() {
     let unmarked_replays = |since_a_delivery| {
         let mut sim = recipient_away(&workload());

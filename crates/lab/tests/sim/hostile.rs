@@ -104,6 +104,7 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
             reopen_below: Some(end),
             first_offset: None,
             checked_dates: None,
+            rows_end: Some(end),
         }
     };
     let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();

@@ -462,19 +462,47 @@ fn a_train_does_not_leave_if_one_of_its_messages_was_collected_while_it_was_spli
     }
 }
 
+/// A crash looks like the rollback of a run that went on to open that mail. The doubt outlasts a start with no link.
 #[test]
-fn mail_that_a_mailbox_takes_after_its_recipients_power_cut_is_not_marked() {
+fn a_recipients_power_cut_marks_the_mail_that_is_sealed_until_it_is_next_online_and_no_later_mail() {
     let mut sim = recipient_away(&workload());
-    for _ in 0..3 {
+    for is_cut in [true, false, false] {
         let rows = send_many(&mut sim, 5, 4_000);
         await_held(&mut sim, &rows);
         shift(&mut sim, RECIPIENT, minutes(1));
-        act(&mut sim, [Action::Kill(office(RECIPIENT)), Action::Start(office(SENDER))]);
-        sim.run_for(minutes(5));
+        if is_cut {
+            act(&mut sim, [Action::Kill(office(RECIPIENT)), Action::Cut(office(RECIPIENT))]);
+            shift(&mut sim, RECIPIENT, seconds(10));
+            act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Heal(office(RECIPIENT))]);
+        }
+        shift(&mut sim, SENDER, minutes(5));
     }
     let marks: Vec<_> = sim.record().received.iter().map(|reading| reading.redelivered).collect();
-    assert_eq!(marks, [false; 15]);
+    assert_eq!(marks, [[false; 5], [true; 5], [false; 5]].concat());
     assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_members_restart_marks_no_held_mail_though_all_once_lost_power() {
+    let mut sim = up(&workload());
+    sim.found_members(RECIPIENT, 3, Duration::from_millis(5));
+    sim.run_for(seconds(20));
+    sim.cut_all_members(RECIPIENT);
+    sim.seats().into_iter().for_each(|seat| sim.restart_member(seat));
+    sim.run_for(minutes(1));
+    sim.seats().into_iter().for_each(|seat| sim.cut_member_from_relays(seat, true));
+    sim.run_for(minutes(1));
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    for seat in sim.seats() {
+        sim.kill_member(seat, false);
+        sim.restart_member(seat);
+        sim.run_for(seconds(5));
+    }
+    sim.seats().into_iter().for_each(|seat| sim.cut_member_from_relays(seat, false));
+    sim.run_for(minutes(3));
+    assert_eq!(Vec::from_iter(sim.record().received.iter().map(|reading| reading.redelivered)), [false]);
 }
 
 #[test]

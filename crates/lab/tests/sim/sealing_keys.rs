@@ -2,8 +2,12 @@
 
 use crate::mailboxes::{MAILBOX, THIRD, await_held, day, recipient_away, shift, workload};
 use crate::support::*;
-use splitmesh_lab::sim::Sim;
+use splitmesh_lab::sim::{Sim, Thief};
 use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::wire::{Control, Serial};
+use splitmesh_roster::OfficeId;
+use std::sync::{Arc, Mutex};
 
 pub fn set_day(sim: &mut Sim, day: i64) {
     (0..72).for_each(|relay| sim.skew_clock(Node::Relay(relay), day * 24 * 3_600_000));
@@ -87,9 +91,7 @@ fn expired_mail_stays_shut_though_its_recipient_has_not_run() {
     assert_eq!(opened(&sim), 0, "the expired mail is open");
 }
 
-/// An open bug. The mailbox says whether it holds any mail, and not for which keys.
 #[test]
-#[should_panic(expected = "the fetched note is open")]
 fn mail_without_room_keeps_no_later_key_from_being_erased() {
     let mut sim = recipient_away(&workload());
     sim.set_faults(RECIPIENT, |office| office.inbox_limit = Some(1 << 20));
@@ -180,4 +182,93 @@ fn a_message_that_needs_several_shifts_reaches_a_mailbox_that_restarts() {
     };
     assert!(is_held(false, true) && is_held(true, false));
     assert!(is_held(true, true), "it begins again in each shift");
+}
+
+#[test]
+fn shifts_of_under_a_minute_with_no_mail_renew_the_key() {
+    let mut sim = recipient_away(&workload());
+    let key = |sim: &Sim| {
+        let roster = sim.roster_of(Node::Office(MAILBOX)).unwrap();
+        roster.named_mailbox(OfficeId(RECIPIENT as u32)).unwrap().key.clone()
+    };
+    for today in [2, 4, 6] {
+        let before = key(&sim);
+        set_day(&mut sim, today);
+        shift(&mut sim, RECIPIENT, seconds(30));
+        shift(&mut sim, SENDER, seconds(30));
+        assert!(key(&sim) != before, "day {today}");
+    }
+}
+
+/// Keeps the mailbox's last word on what it holds for the recipient.
+fn overhear_mailbox(sim: &mut Sim) -> Arc<Mutex<Option<Control>>> {
+    let overheard = Arc::new(Mutex::new(None));
+    let last = overheard.clone();
+    filter_control(sim, MAILBOX, RECIPIENT, move |control| {
+        if control.holds_mail.is_some() {
+            *last.lock().unwrap() = Some(control);
+        }
+        true
+    });
+    overheard
+}
+
+/// A report waits for room while its key retires, and its sender is off. `word` changes what the mailbox last says.
+/// Gives how often the report is read before its sender is on again, and after.
+fn readings_after(word: fn(Control) -> Control) -> [usize; 2] {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| office.inbox_limit = Some(1 << 20));
+    let report = sim.send_within(SENDER, RECIPIENT, 2 << 20, minutes(19 * 24 * 60));
+    await_held(&mut sim, &[report]);
+    let overheard = overhear_mailbox(&mut sim);
+    set_day(&mut sim, 2);
+    shift(&mut sim, RECIPIENT, minutes(5));
+    let mut last = overheard.lock().unwrap().take().unwrap();
+    assert_eq!(last.held_keys.as_ref().map(Vec::len), Some(1));
+    last.serial.count += 20;
+    Thief::new(&sim, MAILBOX, RECIPIENT).unwrap().send_control(&mut sim, &word(last));
+    sim.run_for(seconds(10));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    sim.set_faults(RECIPIENT, |office| office.inbox_limit = None);
+    shift(&mut sim, RECIPIENT, minutes(2));
+    let before = sim.readings().len();
+    assert_eq!(count_of(&sim, "held_mail_dropped") > 0, before == 0);
+    (0..3).for_each(|_| day(&mut sim));
+    assert_eq!(sim.progress(report), Some(Progress::Collected));
+    assert_no_breach(&mut sim);
+    [before, sim.readings().len()]
+}
+
+#[test]
+fn a_key_stays_if_the_mailbox_lists_it_or_gives_no_list() {
+    assert_eq!(readings_after(|word| word), [1, 1]);
+    assert_eq!(readings_after(|word| Control { held_keys: None, ..word }), [1, 1]);
+}
+
+#[test]
+fn a_mailboxs_word_from_before_the_question_erases_no_key() {
+    let late = |word: Control| {
+        let echo = word.echo.map(|echo| Serial { count: 1, ..echo });
+        Control { echo, held_keys: Some(Vec::new()), ..word }
+    };
+    assert_eq!(readings_after(late), [1, 1]);
+}
+
+#[test]
+fn a_mailbox_that_lies_about_its_keys_only_makes_held_mail_come_later() {
+    assert_eq!(readings_after(|word| Control { held_keys: Some(vec![1, 2]), ..word }), [0, 1]);
+}
+
+#[test]
+fn a_mailbox_that_restarts_still_knows_the_keys_of_its_parcels() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| office.inbox_limit = Some(1 << 20));
+    let report = sim.send_within(THIRD, RECIPIENT, 2 << 20, minutes(19 * 24 * 60));
+    await_held(&mut sim, &[report]);
+    act(&mut sim, [Action::Stop(office(THIRD))]);
+    restart(&mut sim, MAILBOX);
+    let overheard = overhear_mailbox(&mut sim);
+    set_day(&mut sim, 2);
+    shift(&mut sim, RECIPIENT, minutes(5));
+    assert_eq!(overheard.lock().unwrap().take().unwrap().held_keys.map(|keys| keys.len()), Some(1));
 }

@@ -144,7 +144,10 @@ pub(crate) enum Event {
     Answered,
     /// As this office's mailbox, it has passed on all its tombstones and receipts.
     HoldsNoNotes {
-        holds_mail: bool,
+        /// The hashes of the sealing keys that its other parcels need, if it has said.
+        held_keys: Option<Vec<u64>>,
+        /// The count of the last frame that it had heard.
+        echoed: u64,
     },
     /// As this office's mailbox, it has no parcel for it under way.
     AwaitsNoParcel,

@@ -110,7 +110,8 @@ impl Conversation {
         if self.session.adopted() == Some(frame.serial) {
             self.sender.set_their_budget_spent(frame.is_budget_spent == Some(true));
             if let Some(holds_mail) = frame.holds_mail {
-                cx.emit(Event::HoldsNoNotes { holds_mail });
+                let held_keys = if holds_mail { frame.held_keys.clone() } else { Some(Vec::new()) };
+                cx.emit(Event::HoldsNoNotes { held_keys, echoed: frame.echo.map_or(0, |echo| echo.count) });
             }
             if frame.awaits_parcel == Some(false) {
                 cx.emit(Event::AwaitsNoParcel);
@@ -317,6 +318,9 @@ impl Conversation {
             }
             frame.owes_nothing = (owed.is_some() && self.sender.has_left_transfers_behind()).then_some(true);
             frame.holds_mail = owed.and_then(|_| self.sender.holds_mail(cx));
+            if frame.holds_mail == Some(true) && frame.sealed_len() < LONGEST_BODY / 2 {
+                frame.held_keys = self.sender.held_keys();
+            }
             frame.awaits_parcel = (owed.is_some() && cx.is_peers_mailbox()).then_some(cx.room.awaits_parcel_for);
             frame.deposits_for = self.sender.deposits_for().filter(|_| frame.sealed_len() < LONGEST_BODY / 2);
             let is_answer = owed.is_some() || asks && self.receiver.ask_at.is_some();

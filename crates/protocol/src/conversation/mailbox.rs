@@ -1,12 +1,12 @@
 //! A conversation's part in mail that goes by way of a mailbox.
 
-use super::context::Context;
+use super::context::{Context, Event};
 use super::receive::Arrival;
 use super::state::{Announcement, Conversation, Needs};
 use crate::ids::short_hash;
 use crate::mailbox::{Address, Keyring, Opened, Outcome, SealedMail, parcel_for};
 use crate::store::{Command, GivenKey, Handling, Incoming, ParcelWord};
-use crate::{QueueId, StoreId, Stream, Time, Warning};
+use crate::{QueueId, StoreId, Stream, Time, Unopened, Warning};
 use bytes::Bytes;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
@@ -49,14 +49,26 @@ impl Conversation {
         self.announcement = Announcement::Greeting;
     }
 
+    /// A frame that echoes a higher count was made after this moment.
+    pub fn frames_sent(&self) -> u64 {
+        self.session.count()
+    }
+
     /// For the conversation with the office that the parcel says it is from.
     pub fn open_parcel(&mut self, cx: &mut Context, own: &Keyring, parcel: Incoming, bytes: &[u8]) -> ParcelWord {
         let identity = cx.links.identity();
+        let warn = |cx: &mut Context, why| cx.emit(Event::WarnSparingly(Warning::HeldMailDropped(cx.peer_name(), why)));
+        let is_message = Address::is_of_message(bytes);
+        let drop_unread = |cx: &mut Context| {
+            if is_message {
+                warn(cx, Unopened::SealedForAnother);
+            }
+        };
         match self.keys.as_ref().and_then(|keys| Some((keys.for_parcels().open(identity, own, bytes)?, keys.theirs))) {
             // Its sender seals it again, on the profile's word or after an inquiry.
-            None if !own.has_key_of(bytes) => {}
+            None if !own.has_key_of(bytes) => drop_unread(cx),
             // What an ended key sealed may be a thief's, and no receipt can go back to it.
-            None if Address::is_of_mail(bytes) => cx.warn_about_peer(Warning::HeldMailDropped),
+            None if Address::is_of_mail(bytes) => warn(cx, Unopened::KeyHasEnded),
             None => {}
             Some((Opened::Receipt(receipt, note), _)) => {
                 self.sender.on_receipt(cx, &receipt);
@@ -65,7 +77,10 @@ impl Conversation {
             Some((Opened::Rejections(note), _)) => self.on_rejection_note(cx, note),
             // Its sender seals it again once it sees this store's epoch.
             Some((Opened::Mail(header, _), _))
-                if Some(header.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
+                if Some(header.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) =>
+            {
+                drop_unread(cx)
+            }
             Some((Opened::Mail(header, content), their_key)) => {
                 let (incarnation, sender_key) = (header.incarnation, short_hash(&their_key.0));
                 let own_line = Stream::of_parcels_from(cx.peer, header.stream.priority());

@@ -27,8 +27,9 @@ pub(crate) struct Review<'a> {
     pub published: Option<&'a NamedMailbox>,
     pub wants_mailbox: bool,
     pub network_time: Time,
-    /// When its mailbox last said that it holds no mail, in network time.
-    pub drained_at: Time,
+    /// Since this network time, its mailbox has said that its parcels need only the keys with these hashes.
+    pub told_at: Time,
+    pub held_keys: &'a [u64],
     /// Its mailbox has just said that no parcel is under way.
     pub may_renew: bool,
     pub tuning: &'a OfficeTuning,
@@ -37,7 +38,7 @@ pub(crate) struct Review<'a> {
 pub(crate) enum Step {
     Draw,
     Store(SealingKeys),
-    /// A key is due to go, unless the mailbox still holds mail, or to be replaced, unless it awaits some.
+    /// A key is due to go, unless the mailbox holds mail for it, or to be replaced, unless it awaits some.
     AskMailbox,
 }
 
@@ -90,10 +91,11 @@ impl Keyring {
             }
         }
         let is_past = |key: &SealingKey, wait: Time, by: Time| key.retired_at.is_some_and(|at| at + wait <= by);
-        keys.retain(|key| {
-            !is_past(key, tuning.sealing_key_grace, review.drained_at)
+        let is_needed = |(key, (hash, _)): &(SealingKey, &(u64, KemKey))| {
+            (!is_past(key, tuning.sealing_key_grace, review.told_at) || review.held_keys.contains(hash))
                 && !is_past(key, DAY * MOST_DAYS_RETIRED.into(), now)
-        });
+        };
+        let keys = Vec::from_iter(keys.into_iter().zip(&self.keys[1..]).filter(is_needed).map(|(key, _)| key));
         if keys != self.stored.keys {
             return Some(Step::Store(self.changed_to(keys)));
         }

@@ -160,6 +160,9 @@ impl Opener {
             outcome => outcome,
         };
         self.apply_tombstones(cx, cursors, mail.mailbox);
+        for ((incarnation, _), end) in header.asks.iter().zip(header.rows_ends.iter().flatten()) {
+            cursors.note_senders_end((header.stream, *incarnation), *end);
+        }
         let receipt = self.next_receipt(cx, mail.mailbox);
         receipt.answer(cx, cursors, header);
         if outcome == Outcome::Refused && receipt.refused.len() < Control::MAX_QUEUES {

@@ -123,6 +123,9 @@ pub struct SealedHeader {
     /// In network time.
     #[n(25)]
     pub sealed_at_s: Option<u64>,
+    /// For each of `asks`, its [`rows_end`](crate::wire::QueueOffer::rows_end).
+    #[n(26)]
+    pub rows_ends: Option<Vec<Option<u64>>>,
     #[n(30)]
     pub keeping: Option<Keeping>,
     /// For one that is kept longer than those before it may be.
@@ -294,7 +297,10 @@ impl Labels {
                 let keeps_unsent = parcel[LABELS_AT] != 0;
                 Self::Tombstone { erases: labels.collect(), keeps_unsent, serves_addressee }
             }
-            _ => labels.next().map_or(Self::None, Self::Mail),
+            _ => match (labels.next(), sealing_key_of(parcel).filter(|_| serves_addressee)) {
+                (Some(label), Some(sealing_key)) => Self::SealedMail { label, sealing_key },
+                (label, _) => label.map_or(Self::None, Self::Mail),
+            },
         }
     }
 }
@@ -345,6 +351,12 @@ impl Address {
 
     pub(crate) fn is_of_mail(parcel: &[u8]) -> bool {
         matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | TOMBSTONE | UNPADDED_MAIL)))
+    }
+
+    /// And not of a tombstone, or an inquiry, whose label is zero.
+    pub(crate) fn is_of_message(parcel: &[u8]) -> bool {
+        matches!(parcel.get(ADDRESS_LEN), Some(&(MAIL | UNPADDED_MAIL)))
+            && labels_in(parcel).is_some_and(|(label, _)| label != [0; LABEL_LEN])
     }
 
     fn begin(self, kind: u8) -> Vec<u8> {

@@ -55,11 +55,11 @@ impl Office {
         }
     }
 
-    pub(super) fn on_no_notes(&mut self, peer: OfficeId, holds_mail: bool) {
+    pub(super) fn on_no_notes(&mut self, peer: OfficeId, held_keys: Option<Vec<u64>>, echoed: u64) {
         if self.own_mailbox() == Some(peer) {
             self.agenda.wake_all(self.mailroom.on_notes_passed(self.now));
-            if !holds_mail {
-                self.on_mailbox_drained();
+            if let Some(keys) = held_keys {
+                self.on_held_keys(keys, echoed);
             }
         }
     }
@@ -120,7 +120,7 @@ impl Office {
                     // Mail waits for its tombstone, which would stop the notes for good.
                     let is_note = parcel.stream == Stream::of_notes()
                         && body.len() <= LONGEST_NOTE
-                        && !matches!(labels, Labels::Mail(_));
+                        && !matches!(labels, Labels::Mail(_) | Labels::SealedMail { .. });
                     let keeping = Keeping::of(&body);
                     let onward = if is_note {
                         parcel.stream

@@ -16,8 +16,11 @@ pub(super) struct KeyUpkeep {
     ask_mailbox_at: Time,
     /// Since the keys last changed.
     asks: u32,
-    /// See [`Review::drained_at`].
-    drained_at: Time,
+    /// When the mailbox was last asked, in network time, and the count of the last frame to it before that.
+    asked: Option<(Time, u64)>,
+    /// See [`Review::told_at`].
+    told_at: Time,
+    held_keys: Vec<u64>,
     may_renew_until: Time,
 }
 
@@ -32,7 +35,8 @@ impl Office {
             published,
             wants_mailbox: self.mailroom.wants_mailbox(),
             network_time,
-            drained_at: if published.is_some() { self.key_upkeep.drained_at } else { network_time },
+            told_at: if published.is_some() { self.key_upkeep.told_at } else { network_time },
+            held_keys: if published.is_some() { &self.key_upkeep.held_keys } else { &[] },
             may_renew: self.now < self.key_upkeep.may_renew_until,
             tuning: &self.tuning.office,
         })
@@ -44,15 +48,19 @@ impl Office {
             return;
         }
         let Some(review) = self.key_review() else { return };
+        let network_time = review.network_time;
         match self.mailroom.keyring().next_step(&review) {
             Some(Step::Draw) => self.tasks.push(Task::Work(Job { peer: self.id(), ticket: 0, work: Work::DrawSeed })),
             Some(Step::Store(keys)) if self.links.roster_is_confirmed() => self.store_sealing_keys(keys),
             Some(Step::Store(_)) => self.links.confirm_roster(self.now),
             Some(Step::AskMailbox) if self.now >= self.key_upkeep.ask_mailbox_at => {
                 let (tuning, upkeep) = (&self.tuning.office, &mut self.key_upkeep);
-                upkeep.ask_mailbox_at =
-                    self.now + backoff(tuning.sealing_key_grace, upkeep.asks, tuning.inquiry_pauses[0]);
+                // A session's first ask is answered only by a challenge, and a shift may be short.
+                upkeep.ask_mailbox_at = self.now + backoff(tuning.retry_pause, upkeep.asks, tuning.inquiry_pauses[0]);
                 upkeep.asks += 1;
+                if let Some(mailbox) = self.own_mailbox().filter(|mailbox| self.owned.holds(*mailbox)) {
+                    self.key_upkeep.asked = Some((network_time, self.call(mailbox, |it, _| it.frames_sent())));
+                }
                 self.greet_mailbox();
             }
             Some(Step::AskMailbox) | None => {}
@@ -78,8 +86,11 @@ impl Office {
         }
     }
 
-    pub(super) fn on_mailbox_drained(&mut self) {
-        self.key_upkeep.drained_at = self.links.network_time(self.now).unwrap_or_default();
+    /// A jammer can hold the mailbox's word back, so it is dated by the question that it answers.
+    pub(super) fn on_held_keys(&mut self, held_keys: Vec<u64>, echoed: u64) {
+        if let Some((asked_at, _)) = self.key_upkeep.asked.filter(|(_, count_before)| echoed > *count_before) {
+            (self.key_upkeep.told_at, self.key_upkeep.held_keys) = (asked_at, held_keys);
+        }
     }
 
     pub(super) fn on_no_parcel_awaited(&mut self, peer: OfficeId) {

@@ -277,7 +277,7 @@ impl Office {
                 self.outbound.on_probed(now, peer, Debt { asks: 0, shares }, self.probe_allowance())
             }
             Event::Challenged => self.inbound.on_challenge(now, &self.tuning.office),
-            Event::HoldsNoNotes { holds_mail } => self.on_no_notes(peer, holds_mail),
+            Event::HoldsNoNotes { held_keys, echoed } => self.on_no_notes(peer, held_keys, echoed),
             Event::AwaitsNoParcel => self.on_no_parcel_awaited(peer),
             Event::DepositsFor(addressees) => self.mailroom.deposits.set(peer, addressees),
             Event::Answered => self.outbound.on_answered(peer),

@@ -5,6 +5,7 @@ mod crowding;
 mod files;
 mod forgetting;
 mod giving_way;
+mod proofs;
 mod release;
 mod reopening;
 mod room;
@@ -15,9 +16,7 @@ pub(crate) use room::Need;
 
 use super::{Place, QueueKey, Untold};
 use crate::conversation::Context;
-use crate::store::{
-    Authors, Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for,
-};
+use crate::store::{Command, Content, Cursor, Era, Fit, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for};
 use crate::wire::Latest;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use crowding::Crowding;
@@ -40,6 +39,8 @@ struct Queue {
     has_delivered_directly: bool,
     /// The last offer that could have listed it did not, so its sender has nothing more to ask of it.
     is_left_out: bool,
+    /// The last [`QueueOffer::rows_end`](crate::wire::QueueOffer::rows_end) that it has heard, or zero.
+    senders_end: u64,
 }
 
 #[derive(Default)]
@@ -49,8 +50,6 @@ pub(crate) struct Cursors {
     /// Each channel's queue with the highest rank, sorted by [`Stream::by_name`].
     latest: Vec<(Stream, QueueKey)>,
     watermark: Option<Box<Watermark>>,
-    /// The numbers of that mail, since the watermark was last stored.
-    newly_collected: Option<Box<(Incarnation, Ranges)>>,
     /// The queues of the last offer, sorted. They are never forgotten.
     offered: Box<[QueueKey]>,
     /// Only while the table may fill.
@@ -113,10 +112,9 @@ impl Cursors {
         static NONE: Watermark = Watermark {
             floor: None,
             above: BTreeMap::new(),
-            collected: BTreeMap::new(),
             origins: BTreeMap::new(),
             horizon: Vec::new(),
-            collected_seqs: BTreeMap::new(),
+            collected: Vec::new(),
         };
         self.watermark.as_deref().unwrap_or(&NONE)
     }
@@ -224,7 +222,6 @@ impl Cursors {
                 queue.cursor.lose(message.position);
             }
         });
-        self.note_collected(message);
         let key = (message.stream, message.id.incarnation);
         self.rebook(key, |bytes| bytes.saturating_sub(inbox_disk_for(message.counted_len())));
     }
@@ -296,36 +293,15 @@ impl Cursors {
 
     /// `None` if it must wait for the disk.
     fn skip(&mut self, cx: &mut Context, key: QueueKey, position: u64) -> Option<()> {
-        self.prepare_to_pass(cx, key, position)?.skip_to(position);
-        self.last_command = cx.apply(Command::Skip(queue_id(cx, key), position));
-        Some(())
-    }
-
-    /// For a message below the watermark, which has come again. `None` if it must wait for the disk.
-    fn pass_forgotten(
-        &mut self,
-        cx: &mut Context,
-        key: QueueKey,
-        position: u64,
-        seq: u64,
-        author: Authors,
-    ) -> Option<()> {
-        if position != self.passed_below(key) || !self.was_collected(key.1, seq, author) {
-            return self.skip(cx, key, position + 1);
-        }
-        self.prepare_to_pass(cx, key, position + 1)?.pass_collected(position, author);
-        self.last_command = cx.apply(Command::PassCollected(queue_id(cx, key), position, author));
-        Some(())
-    }
-
-    fn prepare_to_pass(&mut self, cx: &mut Context, key: QueueKey, below: u64) -> Option<&mut Cursor> {
         (!self.awaits_disk(cx)).then_some(())?;
         self.drop_unfinished(cx, key);
         self.unsynced_skips = if self.last_command <= cx.durable { 1 } else { self.unsynced_skips + 1 };
         let queue = self.queues.entry(key).or_default();
-        self.news.of(key).insert(queue.cursor.next..below);
+        self.news.of(key).insert(queue.cursor.next..position);
         queue.skipped_below_seq = None;
-        Some(&mut queue.cursor)
+        queue.cursor.skip_to(position);
+        self.last_command = cx.apply(Command::Skip(queue_id(cx, key), position));
+        Some(())
     }
 
     pub fn trim(&mut self) {

@@ -1,19 +1,25 @@
 //! A mailbox can hand a parcel over again once the run that opened it has been undone. A rollback that the relays notice
-//! voids the parcel. If they no longer remember the office, all that was sealed until then may be such a replay.
+//! voids the parcel. They cannot rule one out if they no longer remember the office, or after a crash, since a
+//! delivery is shown before they hear of it. All that was sealed until then may be such a replay.
 
-use crate::Time;
+use crate::store::Stored;
+use crate::{Incarnation, Time};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Replays {
-    /// The network time of its last start that the relays had forgotten it by. `Time::MAX` until that is heard.
+    /// The network time of its last such start. `Time::MAX` until that is heard.
     until: Option<Time>,
     stored: Option<Time>,
     is_living_forgotten: bool,
 }
 
 impl Replays {
-    pub fn new(stored: Option<Time>) -> Self {
-        Self { until: stored, stored, is_living_forgotten: false }
+    /// The store notes a crash with the start that follows it, which `stored` may not show yet.
+    pub fn new(stored: &Stored, living: Incarnation) -> Self {
+        let is_before_start = stored.header.start.is_some_and(|last| last.incarnation != living);
+        let until =
+            if is_before_start && stored.header.may_take_replays() { Some(Time::MAX) } else { stored.replays_until };
+        Self { until, stored: until, is_living_forgotten: false }
     }
 
     pub fn may_include(&self, sealed_at: Option<Time>) -> bool {

@@ -198,7 +198,7 @@ pub enum Command {
     SettleRejected(QueueId, Ranges, String),
     /// The sender has settled all below this position.
     ForgetRejections(QueueId, u64),
-    /// Moves a cursor past the message at this position, which the watermark shows to have been collected.
+    /// Only in the logs of versions 0.6 and 0.7. Moves a cursor past the message at this position, as a collected one.
     PassCollected(QueueId, u64, super::Authors),
     /// From a client. As `AbandonUpload`, but refused once the upload is a message.
     TerminateUpload(UploadId),
@@ -241,6 +241,7 @@ pub enum Command {
     CountSleeps {
         offset: Time,
     },
+    SetWatermarkOf07(OfficeId, super::WatermarkOf07),
     /// Comes before the `ForgetCursor`s that it covers.
     SetWatermark(OfficeId, Watermark),
 }
@@ -285,6 +286,8 @@ pub enum Labels {
     Mail(u64),
     /// It is held for an office that the mailbox does not serve, too, if that still has mail from its sender there.
     Tombstone { erases: Vec<u64>, keeps_unsent: bool, serves_addressee: bool },
+    /// As `Mail`, for an office that the mailbox serves.
+    SealedMail { label: u64, sealing_key: u64 },
 }
 
 /// What a serialized command leaves out.
@@ -345,6 +348,7 @@ impl Command {
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
             Self::SetWatermark(..)
             | Self::SetEarlierWatermark(..)
+            | Self::SetWatermarkOf07(..)
             | Self::TellCarrier { .. }
             | Self::HandOnReceipt(..)
             | Self::TellOfFetching
@@ -393,7 +397,9 @@ impl Command {
             Self::Skip(queue, _) | Self::WriteOff(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
             Self::PassCollected(queue, ..) | Self::ErasePieces(queue) => Some(queue.peer),
             Self::ForgetWords(queue, _) | Self::SettleArrived { queue, .. } => Some(queue.peer),
-            Self::SetReplyKey(peer, _) | Self::SetEarlierWatermark(peer, _) => Some(*peer),
+            Self::SetReplyKey(peer, _) | Self::SetEarlierWatermark(peer, _) | Self::SetWatermarkOf07(peer, _) => {
+                Some(*peer)
+            }
             Self::KeyPatch(id, _) => Some(id.to),
             Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) | Self::EraseKeys(queue, _) => Some(queue.peer),

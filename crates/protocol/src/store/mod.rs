@@ -21,6 +21,7 @@ mod memory;
 mod outbox;
 pub mod outline;
 mod parcels;
+mod recent;
 mod rejections;
 mod rows;
 mod sealing_keys;
@@ -56,6 +57,7 @@ pub(crate) use parcels::MAX_SENDERS_STREAMS;
 pub use parcels::room_to_key;
 pub use rejections::{GivenKey, MAX_REJECTION, Rejections, ReplyKey};
 
+pub use recent::Recent;
 pub use rows::PARITY_BYTES;
 pub use rows::{
     Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, InboxPiece, Incoming,
@@ -73,4 +75,4 @@ pub(crate) use unfinished::Fit;
 pub use unfinished::Unfinished;
 pub use uploads::{MOST_PIECES, Staged, Successor, Upload, UploadId};
 pub use usage::{Account, AccountMask, Amount, Author, Charge, Excess, Footprint, KeySize, OutboxUsage, Payer, to_key};
-pub use watermark::{EarlierWatermark, Floor, Tally, Watermark};
+pub use watermark::{Collected, EarlierWatermark, Floor, Watermark, WatermarkOf07};

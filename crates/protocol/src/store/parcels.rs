@@ -156,6 +156,7 @@ fn hold<T: Tables>(
     match labels {
         Labels::None => {}
         Labels::Mail(label) => carriage = Carriage::HeldAs(sender, *label),
+        &Labels::SealedMail { label, sealing_key } => carriage = Carriage::HeldSealed(sender, label, sealing_key),
         Labels::Tombstone { erases, keeps_unsent, serves_addressee } => {
             let mut held = tables.backlog(draft.to).parcels.range((sender, false)..=(sender, true));
             is_wanted = *serves_addressee || held.next().is_some();

@@ -1,6 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
-use super::{Account, Amount, Authors, Charge, ClockOffset, Context, Dating, Rejections, Trail, Unfinished};
+use super::{Account, Amount, Authors, Charge, ClockOffset, Context, Dating, Recent, Rejections, Trail, Unfinished};
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
@@ -50,6 +50,11 @@ impl Header {
 
     pub fn inbox_entries(&self) -> u64 {
         self.inbox_messages - self.inbox_pieces
+    }
+
+    /// Before a start: the last run's end may have been undone, and no claim of an epoch will void what that opened.
+    pub(crate) fn may_take_replays(&self) -> bool {
+        self.start.is_some_and(|last| !last.stopped_cleanly) && self.epoch_state.is_held()
     }
 
     /// The time since 1970, if this incarnation has heard it from the relays.
@@ -181,15 +186,19 @@ pub enum Carriage {
     HeldAs(OfficeId, u64),
     /// As `HeldFor`, for a tombstone that has found its mail in this line, or in one beside it. Those wait for it.
     HeldAhead(OfficeId, Stream),
+    /// As `HeldAs`, and then the hash of its recipient's sealing key, which that one must keep.
+    HeldSealed(OfficeId, u64, u64),
 }
 
 impl Carriage {
     /// The sender of a parcel that this office holds as a mailbox.
     pub fn held_for(self) -> Option<OfficeId> {
-        if let Self::HeldFor(sender) | Self::HeldAs(sender, _) | Self::HeldAhead(sender, _) = self {
-            Some(sender)
-        } else {
-            None
+        match self {
+            Self::HeldFor(sender)
+            | Self::HeldAs(sender, _)
+            | Self::HeldAhead(sender, _)
+            | Self::HeldSealed(sender, ..) => Some(sender),
+            _ => None,
         }
     }
 
@@ -213,7 +222,7 @@ impl Outgoing {
     }
 
     pub(super) fn label(&self) -> Option<(u64, Incarnation, u64)> {
-        let Carriage::HeldAs(_, label) = self.carriage else { return None };
+        let (Carriage::HeldAs(_, label) | Carriage::HeldSealed(_, label, _)) = self.carriage else { return None };
         Some((label, self.id.incarnation, self.id.seq))
     }
 
@@ -658,10 +667,12 @@ pub struct Cursor {
     /// The number of its last message that came in shares, and when. Its sender must have a ledger for that.
     /// Only the store keeps it.
     pub last_sharing: Option<Box<(u64, Time)>>,
-    /// How many messages it has delivered, since version 0.6.
-    pub delivered: u64,
+    /// Versions 0.6 and 0.7 counted its deliveries. It only keeps its place in the row.
+    pub retired_count: u64,
     #[serde(deserialize_with = "super::added::or_default")]
     pub trail: Trail,
+    #[serde(deserialize_with = "super::added::or_default")]
+    pub recent: Recent,
 }
 
 impl Cursor {
@@ -676,7 +687,7 @@ impl Cursor {
         self.write_off(from..position);
     }
 
-    /// Moves past a message that was collected under a cursor that has since been forgotten.
+    /// Only for the logs of versions 0.6 and 0.7.
     pub(crate) fn pass_collected(&mut self, position: u64, author: Authors) {
         (self.next, self.authors) = (self.next.max(position + 1), Some(author.and(self.authors)));
     }
@@ -719,7 +730,6 @@ impl Cursor {
 
     pub(crate) fn deliver(&mut self, channel: Stream, position: u64, seq: u64, rank: u64, era: Era) {
         self.channel.get_or_insert(channel);
-        self.delivered += 1;
         self.skipped.remove(position..position + 1);
         (self.next, self.last_seq, self.rank, self.era) =
             (self.next + u64::from(position >= self.next), seq, rank, era);

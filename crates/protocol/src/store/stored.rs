@@ -79,6 +79,8 @@ pub struct StoredCopies {
     pub held_tombstones: BTreeMap<Stream, u64>,
     /// Among a sender's notes: no tombstone has this position or a later one.
     pub own_tombstones_below: u64,
+    /// In a mailbox's line of parcels: those that are known to need each of their recipient's sealing keys.
+    pub by_sealing_key: BTreeMap<u64, Ranges>,
 }
 
 /// The positions of a queue's uncollected messages.
@@ -146,6 +148,9 @@ impl StoredQueue {
         if let Carriage::HeldAhead(_, line) = message.carriage {
             let last = self.sealed.get_or_insert_default().held_tombstones.entry(line).or_default();
             *last = message.position.max(*last);
+        }
+        if let Carriage::HeldSealed(.., key) = message.carriage {
+            self.sealed.get_or_insert_default().by_sealing_key.entry(key).or_default().insert(position.clone());
         }
         if let Carriage::TombstoneOf(..) = message.carriage {
             let below = &mut self.sealed.get_or_insert_default().own_tombstones_below;

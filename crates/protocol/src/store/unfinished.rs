@@ -76,6 +76,7 @@ impl Cursor {
     /// For each message that has been delivered.
     pub(crate) fn note_piece(&mut self, position: u64, seq: u64, content: &Content, came_at: Option<Time>) {
         self.trail.follow(position, seq, &content.envelope);
+        self.trail.run_at(position).into_iter().for_each(|run| self.recent.push(run));
         let inner = content.envelope.piece.filter(|piece| !piece.is_last());
         let keep_for = Time::from_secs(content.envelope.keep_for_s.unwrap_or(0));
         let (erased, times_erased) = self.unfinished.take().map(|it| (it.erased, it.times_erased)).unwrap_or_default();

@@ -1,6 +1,7 @@
 //! What a recipient keeps in place of the cursors that it has forgotten.
 
-use super::{Authors, Cursor, Era, Start};
+use super::{Authors, Cursor, Era, Recent, Start};
+use crate::order::QueueKey;
 use crate::wire::Latest;
 use crate::{Incarnation, Ranges};
 use serde::{Deserialize, Serialize};
@@ -11,70 +12,69 @@ use std::num::NonZeroU16;
 
 /// One sender's mail below this is never delivered, unless a cursor shows that it is new.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Row", into = "Row")]
 pub struct Watermark {
     pub floor: Option<Floor>,
     /// For incarnations whose cursors a full table has forgotten since: a number above all that those had passed.
     pub above: BTreeMap<Incarnation, u64>,
-    /// What the forgotten cursors of those incarnations had delivered, if all of a cursor's mail was collected.
-    pub collected: BTreeMap<Incarnation, Tally>,
     /// The latest origin of what those cursors had delivered.
     pub origins: BTreeMap<Incarnation, Origin>,
     /// The same for the incarnations that it has no number for any more, with one for each of the sender's keys.
     pub horizon: Vec<Origin>,
-    /// Numbers that are known to have been collected, for when the count leaves a gap.
-    #[serde(deserialize_with = "super::added::or_default")]
-    pub collected_seqs: BTreeMap<Incarnation, Ranges>,
+    /// The last cursors that it has forgotten whose mail was all collected, the oldest first.
+    pub collected: Vec<Collected>,
 }
 
-/// As the logs of version 0.6 have it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EarlierWatermark(Option<Floor>, ByStart<u64>, ByStart<Tally>, ByStart<Origin>, Vec<Origin>);
+/// What is left of a cursor, so that a sender which has gone back can still check its mail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collected {
+    pub queue: QueueKey,
+    pub authors: Option<Authors>,
+    pub recent: Recent,
+}
 
 type ByStart<T> = BTreeMap<Incarnation, T>;
 
+/// As the logs of version 0.6 have it. Its counts of collected mail prove nothing, and are dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EarlierWatermark(
+    Option<Floor>,
+    ByStart<u64>,
+    ByStart<(u64, u64, Option<Authors>)>,
+    ByStart<Origin>,
+    Vec<Origin>,
+);
+
+/// As those of version 0.7 have it. The same goes for its collected numbers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatermarkOf07(pub EarlierWatermark, pub ByStart<Ranges>);
+
+/// A row of format 6 or 7 is read as it is.
+#[derive(Serialize, Deserialize)]
+struct Row {
+    earlier: EarlierWatermark,
+    #[serde(deserialize_with = "super::added::or_default")]
+    numbers_of_07: ByStart<Ranges>,
+    #[serde(deserialize_with = "super::added::or_default")]
+    collected: Vec<Collected>,
+}
+
 impl From<EarlierWatermark> for Watermark {
-    fn from(EarlierWatermark(floor, above, collected, origins, horizon): EarlierWatermark) -> Self {
-        Self { floor, above, collected, origins, horizon, collected_seqs: BTreeMap::new() }
+    fn from(EarlierWatermark(floor, above, _, origins, horizon): EarlierWatermark) -> Self {
+        Self { floor, above, origins, horizon, collected: Vec::new() }
     }
 }
 
-/// Some of one incarnation's messages. It numbers them from zero, so a count can show that none is missing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    count: u64,
-    below_seq: u64,
-    authors: Option<Authors>,
-}
-
-impl Tally {
-    pub(crate) fn with(self, cursor: &Cursor) -> Self {
-        if cursor.delivered == 0 {
-            return self;
-        }
-        Self {
-            count: self.count + cursor.delivered,
-            below_seq: self.below_seq.max(cursor.last_seq.saturating_add(1)),
-            authors: cursor.authors.map(|authors| authors.and(self.authors)).or(self.authors),
-        }
-    }
-
-    /// For a cursor that is forgotten. Its mail counts only if all of it was collected.
-    pub(crate) fn with_forgotten(self, cursor: &Cursor) -> Self {
-        let with = self.with(cursor);
-        if cursor.has_only_collected() { with } else { Self { authors: with.authors, ..self } }
-    }
-
-    /// A thief could have given one number to two messages, so all must be by the same author as this one.
-    pub(crate) fn surely_includes(self, seq: u64, author: Authors, listed: Option<&Ranges>) -> bool {
-        let is_counted = self.count == self.below_seq && seq < self.below_seq;
-        (is_counted || listed.is_some_and(|seqs| seqs.contains(seq))) && self.authors == Some(author)
+impl From<Row> for Watermark {
+    fn from(Row { earlier, collected, .. }: Row) -> Self {
+        Self { collected, ..earlier.into() }
     }
 }
 
-impl Cursor {
-    /// For one with nothing left in the inbox.
-    pub(crate) fn has_only_collected(&self) -> bool {
-        self.delivered > 0 && self.lost.is_empty() && self.rejections.is_none()
+impl From<Watermark> for Row {
+    fn from(Watermark { floor, above, origins, horizon, collected }: Watermark) -> Self {
+        let earlier = EarlierWatermark(floor, above, ByStart::new(), origins, horizon);
+        Self { earlier, numbers_of_07: ByStart::new(), collected }
     }
 }
 
@@ -89,20 +89,22 @@ pub struct Floor {
 }
 
 impl Watermark {
-    /// Over all of a sender's incarnations.
-    pub(crate) const COLLECTED_RANGES_KEPT: usize = 1024;
+    const COLLECTED_QUEUES_KEPT: usize = 256;
+    const COLLECTED_POSITIONS_KEPT: usize = 1024;
 
-    /// The incarnations with the most ranges give up their oldest.
-    pub(crate) fn trim_collected(&mut self) {
-        let (mut tallies, mut seqs) = (std::mem::take(&mut self.collected), std::mem::take(&mut self.collected_seqs));
-        tallies.retain(|incarnation, _| self.seq_in(*incarnation).is_some());
-        seqs.retain(|incarnation, _| tallies.contains_key(incarnation));
-        let mut each = Self::COLLECTED_RANGES_KEPT;
-        while each > 1 && seqs.values().map(Ranges::range_count).sum::<usize>() > Self::COLLECTED_RANGES_KEPT {
-            each /= 2;
-            seqs.values_mut().for_each(|seqs| _ = seqs.keep_highest(each));
+    /// For a cursor that is about to be forgotten, and so has nothing left in the inbox.
+    pub(crate) fn note_collected(&mut self, queue: QueueKey, cursor: &Cursor) {
+        if cursor.recent.positions() == 0 || !cursor.lost.is_empty() || cursor.rejections.is_some() {
+            return;
         }
-        (self.collected, self.collected_seqs) = (tallies, seqs);
+        self.collected.push(Collected { queue, authors: cursor.authors, recent: cursor.recent.clone() });
+        let mut positions = 0;
+        let fits = |it: &&Collected| {
+            positions += it.recent.positions();
+            positions <= Self::COLLECTED_POSITIONS_KEPT
+        };
+        let kept = self.collected.iter().rev().take(Self::COLLECTED_QUEUES_KEPT).take_while(fits).count();
+        self.collected.drain(..self.collected.len() - kept);
     }
 
     /// Among one incarnation's messages.
@@ -147,5 +149,37 @@ impl Era {
 impl From<Floor> for Latest {
     fn from(Floor { incarnation, seq, era, .. }: Floor) -> Self {
         Self { incarnation, seq, era }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Stream;
+    use crate::store::Run;
+
+    #[test]
+    fn rows_of_formats_6_and_7_keep_all_but_their_counts() {
+        let start = Incarnation(7);
+        let (above, counts) = (ByStart::from([(start, 9)]), ByStart::from([(start, (9u64, 9u64, Some(Authors(5))))]));
+        let of_06 = (None::<Floor>, above.clone(), counts, ByStart::<Origin>::new(), Vec::<Origin>::new());
+        let of_07 = postcard::to_stdvec(&(&of_06, ByStart::from([(start, Ranges::from(0..9))]))).unwrap();
+        let expected = Watermark { above, ..Watermark::default() };
+        for row in [&postcard::to_stdvec(&of_06).unwrap(), &of_07] {
+            assert_eq!(postcard::from_bytes::<Watermark>(row).unwrap(), expected);
+        }
+        let (logged, rest) = postcard::take_from_bytes::<WatermarkOf07>(&of_07).unwrap();
+        assert_eq!((Watermark::from(logged.0), rest.len()), (expected, 0));
+    }
+
+    #[test]
+    fn it_keeps_the_digests_of_the_last_cursors_within_both_limits() {
+        for (positions, kept) in [(1, 256), (64, 16)] {
+            let (mut watermark, mut cursor) = (Watermark::default(), Cursor::default());
+            (0..positions).for_each(|last| cursor.recent.push(Run { start: 0, last, digest: 1 }));
+            (0..300).for_each(|nth| watermark.note_collected((Stream::DEFAULT, Incarnation(nth)), &cursor));
+            assert!(watermark.collected.iter().map(|it| it.queue.1.0).eq(300 - kept..300));
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&watermark).unwrap()), Ok(watermark));
+        }
     }
 }

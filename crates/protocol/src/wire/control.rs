@@ -90,6 +90,9 @@ pub struct Control {
     /// The speaker is the hearer's mailbox. It tells whether a sender last said that of the hearer.
     #[n(22)]
     pub awaits_parcel: Option<bool>,
+    /// If it `holds_mail`, and knows them all: the hashes of the sealing keys that those parcels need.
+    #[n(24)]
+    pub held_keys: Option<Vec<u64>>,
     /// The speaker's uplink is thin, so an offer is to list about this many queues.
     #[n(14)]
     pub most_queues: Option<u16>,
@@ -300,6 +303,9 @@ pub struct QueueOffer {
     pub first_offset: Option<ClockOffset>,
     #[n(22)]
     pub checked_dates: Option<Box<CheckedDates>>,
+    /// For an ended queue with undelivered mail: the sender has no row from here on, so it can check no later run.
+    #[n(24)]
+    pub rows_end: Option<u64>,
 }
 
 /// What a recipient has done with an offer. All in `queues` is durable.
@@ -407,6 +413,9 @@ pub struct QueueAck {
     /// The runs of the positions that it says have arrived.
     #[n(16)]
     pub trail: Option<Trail>,
+    /// For an ended queue: the [`QueueOffer::rows_end`] that `trail` allows for, or zero. Version 0.7 leaves it out.
+    #[n(17)]
+    pub rows_end: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -450,6 +459,8 @@ impl Control {
     /// Incomplete stripes over all transfers, besides the first of each.
     pub const MAX_STRIPES: usize = 32;
     pub const MAX_PLEASE_LINK: usize = 64;
+    /// More than an office has sealing keys.
+    pub const MAX_HELD_KEYS: usize = 400;
 
     pub fn bare(serial: Serial, echo: Option<Serial>) -> Self {
         Self {
@@ -468,6 +479,7 @@ impl Control {
             token: None,
             owes_nothing: None,
             holds_mail: None,
+            held_keys: None,
             deposits_for: None,
             awaits_parcel: Some(true),
             most_queues: None,
@@ -498,6 +510,7 @@ impl Control {
                 && offsets.chain(ack.transfers.iter().map(|it| it.received)).all(|offset| offset <= Self::MAX_OFFSET)
         };
         self.ask <= Self::MAX_LANES
+            && self.held_keys.as_ref().is_none_or(|keys| keys.len() <= Self::MAX_HELD_KEYS)
             && self.offer.as_ref().is_none_or(offer_fits)
             && self.ack.as_ref().is_none_or(ack_fits)
             && self.report.as_ref().is_none_or(LinkReport::is_within_limits)

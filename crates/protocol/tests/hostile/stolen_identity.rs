@@ -170,9 +170,8 @@ fn a_thiefs_later_mail_does_not_cover_its_forgery() {
     assert_eq!([true, false].map(|is_linked| fate_after_covered_forgery(is_linked, true)), [IN_DOUBT; 2]);
 }
 
-/// Expected to fail: the later mail looks like that of a run which a rollback has undone.
+/// The later mail looks like that of a run which a rollback has undone.
 #[test]
-#[should_panic(expected = "the forgery is covered")]
 fn a_thiefs_later_mail_covers_no_forgery_from_a_sender_that_may_have_gone_back() {
     assert_eq!(fate_after_covered_forgery(true, false), IN_DOUBT, "the forgery is covered");
 }

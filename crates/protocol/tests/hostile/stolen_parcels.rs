@@ -71,6 +71,7 @@ impl Carrier {
             erases: None,
             keeps_unsent: None,
             sealed_at_s: None,
+            rows_ends: None,
             deadline: None,
             key_returns: None,
             settled_below: None,
@@ -371,6 +372,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         key_returns: draw.maybe(|draw| draw.number() as u8),
         follows_below: draw.maybe(Draw::number),
         oldest_owed: draw.maybe(Draw::oldest_owed),
+        rows_ends: draw.maybe(|draw| vec![draw.maybe(Draw::number)]),
         ..carrier.header(item)
     };
     let piece = draw.maybe(|draw| Piece { index: draw.number() as u16, file_len: draw.number() as u32 });

@@ -43,9 +43,6 @@ pub fn write_off(old: &Database, sound: &SoundPages, copy: &Database, totals: &m
     let (records, had) = (records::stand_in_for_lost(copy, totals)?, totals.header.inbox_messages);
     lose_received(old, copy, totals)?;
     let sent = fewer(before.header.outbox_messages, totals.header.outbox_messages)?;
-    if sent > 0 {
-        drop_digests_before_lost(copy)?;
-    }
     let received = fewer(had, totals.header.inbox_messages)?;
     Ok(WrittenOff { sent, received, documents, records, ..WrittenOff::default() })
 }
@@ -135,17 +132,6 @@ fn lose_sent(old: &Database, copy: &Database, totals: &mut Totals) -> Result<()>
         Ok(())
     })?;
     (totals.header.outbox_messages, totals.header.outbox_pieces) = (messages, pieces);
-    Ok(())
-}
-
-/// A recipient shows only the digest of a run's last message. That may be a lost one, so earlier mail goes by its password.
-fn drop_digests_before_lost(copy: &Database) -> Result<()> {
-    let sql = "SELECT ord FROM sent WHERE queue NOT NULL AND ord < (SELECT max(ord) FROM sent WHERE length(row) = 0)";
-    for order in copy.numbers::<u64, Vec<_>>(sql, [])? {
-        let sealed: Vec<u8> = copy.query_row("SELECT row FROM sent WHERE ord = ?", [order], |row| row.get(0))?;
-        let row = OutboxRow { digest: None, ..copy.cipher.unseal(&sealed, OutboxRow::WHAT)? };
-        copy.change("UPDATE sent SET row = ? WHERE ord = ?", (copy.cipher.seal(&row), order))?;
-    }
     Ok(())
 }
 

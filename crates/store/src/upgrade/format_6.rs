@@ -231,8 +231,9 @@ impl From<old::Cursor> for Cursor {
             authors: None,
             origin: None,
             last_sharing: None,
-            delivered: 0,
+            retired_count: 0,
             trail: Default::default(),
+            recent: Default::default(),
         }
     }
 }

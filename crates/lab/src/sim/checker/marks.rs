@@ -1,10 +1,14 @@
 //! When `redelivered` and `maybe_delivered` may be set, and when they may be missing.
 
 use super::{Checker, OfficeFacts};
-use splitmesh_protocol::store::Floor;
+use crate::sim::events::{Nanos, SECOND};
+use splitmesh_protocol::store::{Floor, Recent};
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeSet;
+
+/// A header has whole seconds, and two offices hear the time a little differently.
+const SEAL_DATE_ERROR: Nanos = 2 * SECOND;
 
 /// The starts of one recipient that one sender has offered mail to.
 #[derive(Default)]
@@ -65,13 +69,23 @@ impl Checker {
 
     /// Whether it was under way to a start of its recipient that crashed, or whose disk has gone back since.
     pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
-        if self.may_be_in_another_store(id) || self.may_have_left_unrecorded(id) || self.may_be_lost_to_both(id) {
+        if self.was_sealed_while_blind(id)
+            || self.may_be_in_another_store(id)
+            || self.may_have_left_unrecorded(id)
+            || self.may_be_lost_to_both(id)
+        {
             return true;
         }
         let (recipient, contacts) = (self.recipient(id), self.contacts.get(&(id.from, id.to)));
         let Some((first, contacts)) = self.messages[&id].keyed_for_start.zip(contacts) else { return false };
         let may_forget = |start: &u32| recipient.crashed.contains(start) || Some(*start) <= recipient.went_back_after;
         recipient.stolen || contacts.ever.range(first..).any(may_forget)
+    }
+
+    /// Until it has heard the time, an office that has crashed cannot tell what a lost run may have opened.
+    fn was_sealed_while_blind(&self, id: MessageId) -> bool {
+        let times = self.messages[&id].first_sealed_at.zip(self.recipient(id).blind_until);
+        times.is_some_and(|(sealed_at, until)| sealed_at <= until.saturating_add(SEAL_DATE_ERROR))
     }
 
     /// Each end may have lost a run, for all that it can tell: the sender since it accepted the message, and the recipient
@@ -117,6 +131,18 @@ impl Checker {
     pub(super) fn may_be_forgotten(&self, id: MessageId) -> bool {
         let facts = &self.messages[&id];
         facts.resurrected && facts.below_watermark || self.has_no_proof_against_floor(id)
+    }
+
+    /// Its sender has gone back to before it heard of it, and so much mail that that disk lacks has followed it that the
+    /// recipient may no longer have its digest.
+    pub(super) fn may_be_past_proof(&self, id: MessageId) -> bool {
+        let mut later = self.messages.iter().filter(|(other, facts)| {
+            (other.from, other.to, other.incarnation) == (id.from, id.to, id.incarnation)
+                && other.seq >= id.seq + Recent::POSITIONS
+                && facts.forgotten
+                && facts.delivered.is_some()
+        });
+        self.messages[&id].sender_went_back && later.any(|(other, _)| self.channel(*other) == self.channel(id))
     }
 
     /// No disk that is left may know that it was delivered, and one may not know that it has gone back.

@@ -17,6 +17,7 @@ impl Checker {
         self.messages.entry(id).and_modify(|facts| {
             facts.sealed = true;
             facts.sealed_in_start.get_or_insert(start);
+            facts.first_sealed_at.get_or_insert(self.now);
         });
         self.note_left(id);
     }

@@ -3,6 +3,7 @@
 use super::{Checker, Report};
 use crate::check::Promise;
 use crate::sim::disk::Disk;
+use crate::sim::events::Nanos;
 use splitmesh_protocol::store::{EpochState, Era, Progress, Stored};
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
@@ -62,6 +63,12 @@ impl Checker {
     pub fn crashed(&mut self, office: OfficeId) {
         let facts = &mut self.offices[office.0 as usize];
         facts.crashed.insert(facts.starts);
+        facts.blind_until = Some(Nanos::MAX);
+    }
+
+    pub fn heard_the_time(&mut self, office: OfficeId) {
+        let blind_until = &mut self.offices[office.0 as usize].blind_until;
+        *blind_until = blind_until.map(|until| until.min(self.now));
     }
 
     pub fn unwitnessed(&mut self, office: OfficeId) {

@@ -117,6 +117,7 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 context.report(move |checker| checker.sealed(original.id, &parcel));
             }
         }
+        Command::SetClock { .. } => context.report(move |checker| checker.heard_the_time(office)),
         Command::MarkUnwitnessed => context.report(move |checker| checker.unwitnessed(office)),
         Command::Recall(..) => context.count("sealed mail recalled"),
         Command::SetWatermark(sender, store::Watermark { floor, .. }) => {

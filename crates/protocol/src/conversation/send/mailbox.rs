@@ -5,9 +5,11 @@ use super::queue::Queue;
 use crate::conversation::{Context, Keys};
 use crate::mailbox::{Addressee, Depositor, Deposits, Heard, Receipt, SealingTurn, Words};
 use crate::store::{Load, Loaded, Message, Reason};
+use crate::wire::Control;
 use crate::{QueueId, Ranges, Stream, Time};
 use bytes::Bytes;
 use splitmesh_sharing::{Error, Priority};
+use std::collections::BTreeSet;
 
 /// Two keys and a parcel, against the size of their message.
 const DISK_FOR_BOTH_ROUTES: u64 = 8;
@@ -108,13 +110,22 @@ impl Sender {
         self.outbox.queues().iter().filter(|queue| queue.id.stream == Stream::of_notes())
     }
 
-    /// See [`Control::holds_mail`](crate::wire::Control::holds_mail).
+    /// See [`Control::holds_mail`].
     pub fn holds_mail(&self, cx: &Context) -> Option<bool> {
         let is_held = |queue: &Queue| queue.id.stream.is_of_parcels() && !queue.is_empty();
         (cx.is_peers_mailbox() && self.notes().all(Queue::is_empty)).then(|| self.outbox.queues().iter().any(is_held))
     }
 
-    /// See [`Control::deposits_for`](crate::wire::Control::deposits_for).
+    /// See [`Control::held_keys`].
+    pub fn held_keys(&self) -> Option<Vec<u64>> {
+        let mut keys = BTreeSet::new();
+        for line in self.outbox.queues().iter().filter(|queue| queue.id.stream.is_of_parcels()) {
+            keys.extend(line.sealing_keys()?);
+        }
+        (keys.len() <= Control::MAX_HELD_KEYS).then(|| keys.into_iter().collect())
+    }
+
+    /// See [`Control::deposits_for`].
     pub fn deposits_for(&self) -> Option<Vec<u32>> {
         let under_way = self.transfers.iter().filter_map(|it| it.addressees.first().filter(|_| it.unsent_bytes() > 0));
         Some(Vec::from_iter(under_way.take(Deposits::MOST_OF_ONE_SENDER).map(|it| it.office.0)))

@@ -535,6 +535,7 @@ impl Queue {
         self.rows.released.iter_mut().chain(&mut self.rows.inner_pieces).for_each(|set| set.remove_all(settled));
         self.stop_sending(settled);
         self.forget_copies(settled);
+        self.forget_sealing_keys(settled);
     }
 
     /// Nobody is left to say what became of the messages that are overdue. The store fails those that can no longer
@@ -603,6 +604,7 @@ impl Queue {
             doubt_below: nonzero(self.doubt_below).filter(|below| *below > ask_from),
             delivered_below: nonzero(self.delivered_below).filter(|below| *below > ask_from),
             after: self.after,
+            rows_end: self.rows_end(cx),
             reopen_below: self.reopened.as_ref().map(|reopened| reopened.end()).filter(|below| *below > ask_from),
         }
     }
@@ -624,6 +626,7 @@ impl Queue {
             cx.warn_about_peer(Warning::RecipientRolledBack);
         }
         let ack = &*self.discount_impostors(cx, ack);
+        let ack = &*self.await_proof(cx, ack);
         let (reopened, ack) = (self.reopened.clone(), &*self.reopen(ack));
         let fates = self.read(cx, ack, &self.unresolved, is_next);
         let mut effect = self.record(cx, ack, &fates);
@@ -679,6 +682,7 @@ impl Queue {
             is_news: !(skipped.is_empty() && collected.is_empty() && present.is_empty() && lost.is_empty()),
             // The recipient delivers nothing past a skipped message that the last offer still owed.
             needs_ask: !skipped_though_owed.is_empty()
+                || ack.forgotten.is_some() && !collected.is_empty()
                 || !lost.is_empty()
                 || first_untold.is_some_and(|position| position < ack.next),
             ..Effect::default()

@@ -105,13 +105,15 @@ impl Cursors {
             forgotten: None,
             authors: queue.and_then(|queue| queue.cursor.authors),
             trail: None,
+            rows_end: ended.filter(|_| !key.0.is_of_parcels()).map(|_| queue.map_or(0, |queue| queue.senders_end)),
             is_overtaken: (latest.is_some() && self.is_overtaken(key)).then_some(true),
         }
     }
 
     /// Adds what became of `positions`. Returns where it stopped for lack of room.
     fn describe(&self, key: QueueKey, positions: Range<u64>, room: &mut usize, ack: &mut QueueAck) -> Option<u64> {
-        let Queue { cursor, inbox, .. } = &**self.queues.get(&key)?;
+        let queue @ Queue { cursor, inbox, .. } = &**self.queues.get(&key)?;
+        let proofs = self.proofs(key, queue);
         let end = positions.end.min(cursor.next);
         let mut at = positions.start;
         while at < end {
@@ -122,6 +124,7 @@ impl Cursors {
             let lost = next_of(&cursor.lost);
             let rejected = cursor.rejections.as_ref().map_or(end..end, |it| next_of(&it.positions));
             let unheard = cursor.rejections.as_ref().map_or(end..end, |it| next_of(&it.unheard));
+            let (proved_until, mut was_forgotten) = (proofs.show_runs(at, ack), false);
             let (facts, until) = match at {
                 _ if uncollected.start == at => (&mut ack.uncollected, uncollected.end),
                 _ if lost.start == at => {
@@ -134,18 +137,20 @@ impl Cursors {
                     ack.rejected.get_or_insert_default().insert(at..until);
                     (&mut ack.collected, until)
                 }
+                _ if (skipped.start == at || at < cursor.known_from) && proofs.show_collected(at, ack) => {
+                    was_forgotten = true;
+                    (&mut ack.collected, end.min(uncollected.start).min(lost.start).min(rejected.start))
+                }
                 _ if skipped.start == at => (&mut ack.skipped, skipped.end.min(lost.start)),
                 _ if at < cursor.known_from => {
                     (&mut ack.skipped, uncollected.start.min(lost.start).min(rejected.start).min(cursor.known_from))
                 }
                 _ => (&mut ack.collected, uncollected.start.min(skipped.start).min(rejected.start)),
             };
-            let run = cursor.trail.run_at(at);
-            let until = until.min(run.map_or_else(|| cursor.trail.next_start_after(at), |run| run.last + 1));
+            let until = until.min(proved_until);
             facts.insert(at..until);
-            run.into_iter().for_each(|run| ack.trail.get_or_insert_default().include(run));
             at = until;
-            if ack.forgotten.is_none() && !ack.skipped.is_empty() {
+            if ack.forgotten.is_none() && (was_forgotten || !ack.skipped.is_empty()) {
                 ack.forgotten = self.forgotten_of(key);
             }
         }

@@ -8,9 +8,9 @@ use super::release::{follows, follows_by_number};
 use super::{Cursors, Queue, queue_id};
 use crate::conversation::Context;
 use crate::order::QueueKey;
-use crate::store::{Authors, Command, Floor, Incoming, Watermark};
+use crate::store::{Command, Floor, Watermark};
 use crate::wire::{Latest, Offer, QueueOffer, SealedHeader};
-use crate::{Incarnation, MessageId, Ranges, Stream};
+use crate::{Incarnation, Stream};
 use splitmesh_sharing::Origin;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
@@ -38,27 +38,6 @@ impl Cursors {
     /// A cursor that has delivered since it was last forgotten is past all that it passed before.
     pub(super) fn may_be_forgotten(&self, key: QueueKey, seq: u64) -> bool {
         !self.has_delivered(key) && self.watermark().seq_in(key.1).is_some_and(|watermark| seq < watermark)
-    }
-
-    /// For a message that [may be forgotten](Self::may_be_forgotten). If it was delivered, that was by no cursor of today's.
-    pub(super) fn was_collected(&self, incarnation: Incarnation, seq: u64, author: Authors) -> bool {
-        let kept = self.each().filter(|(key, _)| key.1 == incarnation);
-        let forgotten = self.watermark().collected.get(&incarnation).copied().unwrap_or_default();
-        let listed = self.watermark().collected_seqs.get(&incarnation);
-        kept.fold(forgotten, |tally, (_, queue)| tally.with(&queue.cursor)).surely_includes(seq, author, listed)
-    }
-
-    /// Only a sender with several queues can have any forgotten.
-    pub(super) fn note_collected(&mut self, message: &Incoming) {
-        let MessageId { incarnation, seq, .. } = message.id;
-        let rejections = self.queues.get(&(message.stream, incarnation)).and_then(|it| it.cursor.rejections.as_ref());
-        let is_rejected = rejections.is_some_and(|it| it.positions.contains(message.position));
-        if self.queues.len() > 1 && !message.damaged && !is_rejected {
-            self.newly_collected.take_if(|it| it.0 != incarnation);
-            let (_, seqs) = &mut **self.newly_collected.get_or_insert_with(|| (incarnation, Ranges::default()).into());
-            seqs.insert(seq..seq.saturating_add(1));
-            seqs.keep_highest(Watermark::COLLECTED_RANGES_KEPT);
-        }
     }
 
     /// Whether a watermark may stand for its cursor. A floor covers earlier incarnations too, which `living` cannot be.
@@ -89,6 +68,7 @@ impl Cursors {
             let is_in_page = offer.page.as_deref().is_none_or(|page| page.has(*key));
             queue.is_left_out = (is_in_page || queue.is_left_out) && self.offered.binary_search(key).is_err();
         }
+        offer.queues.iter().for_each(|queue| self.note_senders_end(key(queue), queue.rows_end));
         self.drop_unowed_files(cx, offer, living);
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
@@ -222,9 +202,12 @@ impl Cursors {
         }
         let sender = cx.links.roster().office(cx.peer);
         watermark.advance_horizon(sender.into_iter().flat_map(|it| it.former_keys.iter().chain([&it.key])));
-        self.set_watermark(cx, &watermark);
-        if let Some((incarnation, seqs)) = self.newly_collected.take().as_deref() {
-            watermark.collected_seqs.entry(*incarnation).or_default().insert_all(seqs);
+        for (key, queue) in keys.iter().filter_map(|key| self.queues.get_key_value(key)) {
+            watermark.note_collected(*key, &queue.cursor);
+        }
+        if watermark != *self.watermark() {
+            self.watermark = Some(Box::new(watermark.clone()));
+            self.last_command = cx.apply(Command::SetWatermark(cx.peer, watermark));
         }
         for key in keys {
             self.news.take(*key);
@@ -233,25 +216,7 @@ impl Cursors {
             if cursor.next > 0 || !cursor.skipped.is_empty() {
                 cx.apply(Command::ForgetCursor(queue_id(cx, *key)));
             }
-            if cursor.delivered > 0 {
-                let tally = watermark.collected.entry(key.1).or_default();
-                *tally = tally.with_forgotten(&cursor);
-            }
-            if cursor.has_only_collected() {
-                let last = cursor.last_seq..cursor.last_seq.saturating_add(1);
-                watermark.collected_seqs.entry(key.1).or_default().insert(last);
-            }
         }
-        watermark.trim_collected();
-        // Only now, or a crash could leave a cursor to be counted twice.
-        self.set_watermark(cx, &watermark);
         self.latest.retain(|(_, key)| self.queues.contains_key(key));
-    }
-
-    fn set_watermark(&mut self, cx: &mut Context, watermark: &Watermark) {
-        if watermark != self.watermark() {
-            self.watermark = Some(Box::new(watermark.clone()));
-            self.last_command = cx.apply(Command::SetWatermark(cx.peer, watermark.clone()));
-        }
     }
 }

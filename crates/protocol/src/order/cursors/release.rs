@@ -4,7 +4,7 @@
 use super::{Cursors, queue_id};
 use crate::conversation::Context;
 use crate::order::{Place, QueueKey};
-use crate::store::{Authors, CheckedDates, ClockOffset, Command, Cursor, Era, doubt_date_if_late};
+use crate::store::{CheckedDates, ClockOffset, Command, Cursor, Era, doubt_date_if_late};
 use crate::wire::{Latest, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream};
 use splitmesh_planted::{Bug, is_planted};
@@ -79,7 +79,7 @@ impl Cursors {
                 // The sender's last store may have had another number for this channel. If so, it must hear of it.
                 self.change(due.place, |queue, _| queue.cursor.channel = Some(Stream::by_name(envelope)));
             } else if self.may_be_forgotten(key, seq) {
-                self.pass_forgotten(cx, key, position, seq, Authors::of(envelope.password))?;
+                self.skip(cx, key, position + 1)?;
             } else {
                 return Some(due);
             }

@@ -161,6 +161,7 @@ impl<'a> Draw<'a> {
                 })
             }),
             reopen_below: draw.maybe(Self::number),
+            rows_end: draw.maybe(Self::number),
         });
         queues.sort_by_key(|queue| (queue.stream, queue.ended.is_none()));
         Offer {
@@ -213,6 +214,7 @@ impl<'a> Draw<'a> {
             has_gone_back: draw.any(),
             rejections_from: draw.maybe(|draw| draw.any()),
             rejected: draw.maybe(Self::ranges),
+            rows_end: draw.maybe(Self::number),
         });
         let ids = [transfers, &[TransferId(0)]].concat();
         let grant = |draw: &mut Self| Grant {

@@ -45,6 +45,7 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
     let (stream, ended, owed) = (Stream::DEFAULT, ended.map(Incarnation), owed.into());
     let [audit_from, doubt_below, delivered_below] = [None; 3];
     QueueOffer {
+        rows_end: None,
         stream,
         ended,
         owed,
@@ -84,6 +85,7 @@ pub fn holding(next: u64) -> QueueAck {
     QueueAck {
         authors: victims_authors(),
         trail: None,
+        rows_end: None,
         forgotten: None,
         reopens_from: None,
         has_gone_back: None,

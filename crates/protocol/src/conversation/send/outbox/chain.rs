@@ -195,6 +195,9 @@ impl Outbox {
             Item::Inquiry => (false, false, other.is_asked),
             _ => (other.id != queue.id, !other.has_pending(), other.is_asked),
         });
+        asked.retain(|other| !other.is_empty());
+        asked.truncate(SealedHeader::most_asks(item));
+        let rows_ends = Vec::from_iter(asked.iter().map(|other| other.rows_end(cx)));
         let roster = cx.links.roster();
         let lacks_key = roster.named_mailbox(cx.lineage.office).is_none();
         let is_first_unsettled = queue.id.incarnation == cx.incarnation()
@@ -247,9 +250,8 @@ impl Outbox {
             began: start.map(|start| start.era).unwrap_or_default(),
             epoch: cx.lineage.highest_epoch?,
             knew: self.contact.incarnation,
-            asks: (asked.iter().filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
-                .take(SealedHeader::most_asks(item))
-                .collect(),
+            asks: asked.iter().filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))).collect(),
+            rows_ends: rows_ends.iter().any(Option::is_some).then_some(rows_ends),
         })
     }
 

@@ -103,6 +103,20 @@ impl Queue {
         last.is_some_and(|last| self.unresolved().first().is_some_and(|first| first <= *last))
     }
 
+    /// For a mailbox's line of parcels: the hashes of the keys that they are sealed to. `None` if one's is not known.
+    pub fn sealing_keys(&self) -> Option<impl Iterator<Item = u64>> {
+        let by_key = || self.copies().into_iter().flat_map(|copies| &copies.by_sealing_key);
+        let known: u64 = by_key().map(|(_, positions)| positions.count()).sum();
+        (known == self.rows.unsettled.count()).then(|| by_key().map(|(key, _)| *key))
+    }
+
+    pub(super) fn forget_sealing_keys(&mut self, settled: &Ranges) {
+        if let Some(copies) = &mut self.rows.sealed {
+            copies.by_sealing_key.values_mut().for_each(|positions| positions.remove_all(settled));
+            copies.by_sealing_key.retain(|_, positions| !positions.is_empty());
+        }
+    }
+
     /// The damaged messages that need a copy, if they are few. Many are the erased pieces of a file, which nobody is reading.
     pub fn to_heal_urgently(&self) -> Ranges {
         let few = self.copies().filter(|copies| copies.healing.count() <= MOST_HEALED_URGENTLY);
@@ -261,6 +275,7 @@ impl Queue {
     /// earlier queue of its stream has pending mail.
     pub fn on_receipt(&mut self, cx: &mut Context, told: &QueueAck, is_next: bool) -> Effect {
         let told = &*self.discount_impostors(cx, told);
+        let told = &*self.await_proof(cx, told);
         let (told, undelivered) = (&*self.reopen(told), self.rows.unsettled.difference(&self.rows.delivered));
         // Overdue mail may have arrived too. It need not be told of before what follows it, but waits for what precedes it.
         let mut fates = self.read(cx, told, &if is_next { self.pending() } else { undelivered.clone() }, is_next);

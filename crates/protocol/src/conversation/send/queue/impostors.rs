@@ -2,7 +2,7 @@
 
 use super::Queue;
 use crate::conversation::context::Context;
-use crate::store::{Authors, Command, Evidence};
+use crate::store::{Authors, Command};
 use crate::wire::QueueAck;
 use crate::{Ranges, Warning};
 use std::borrow::Cow;
@@ -15,10 +15,33 @@ impl Queue {
             positions = positions.within(0..collected_from).collect();
         }
         if !positions.is_empty() {
-            let may_lack_rows = cx.lineage.may_lack_mail_of(self.id.incarnation);
-            let evidence = Evidence { trail: ack.trail.clone().unwrap_or_default(), may_lack_rows };
+            let evidence = ack.trail.clone().unwrap_or_default().into();
             cx.apply(Command::SettleArrived { queue: self.id, positions, collected_from, evidence });
         }
+    }
+
+    /// See [`QueueOffer::rows_end`](crate::wire::QueueOffer::rows_end). A store cannot tell whether it has gone back, so
+    /// every ended queue names it.
+    pub fn rows_end(&self, cx: &Context) -> Option<u64> {
+        let has_ended = self.id.incarnation != cx.incarnation() && !self.id.stream.is_of_parcels();
+        (has_ended && self.has_undelivered()).then_some(self.end)
+    }
+
+    /// The ack without the runs that end past this store's rows. If the recipient had yet to hear where those end, it also
+    /// says nothing of the arrivals that are left with no run, since its next ack may prove them.
+    pub(super) fn await_proof<'a>(&self, cx: &Context, ack: &'a QueueAck) -> Cow<'a, QueueAck> {
+        let Some(end) = self.rows_end(cx) else { return Cow::Borrowed(ack) };
+        let mut ack = ack.clone();
+        let trail = ack.trail.get_or_insert_default();
+        trail.retain(|run| run.last < end);
+        if ack.rows_end.is_some_and(|heard| heard != end) {
+            let proved: Ranges = trail.runs().map(|run| run.start..run.last + 1).collect();
+            let unproved = self.rows.unsettled.difference(&self.rows.delivered).difference(&proved);
+            ack.skipped.remove_all(&ack.lost.as_ref().map(|lost| lost.intersection(&unproved)).unwrap_or_default());
+            let arrived = [&mut ack.uncollected, &mut ack.collected].into_iter().chain(&mut ack.lost);
+            arrived.for_each(|it| it.remove_all(&unproved));
+        }
+        Cow::Owned(ack)
     }
 
     /// If the recipient has had another's mail under this incarnation's ids, nobody knows which of them were this

@@ -278,9 +278,12 @@ impl Index {
             Only::Failed => "failed",
         });
         // Terms hold only letters and digits. Each is looked up alone, since they may lie in different parts.
-        let has = |Term { start, stems }: &Term| {
+        let has = |Term { start, stems, parts }: &Term| {
             let or_stem: String = stems.iter().map(|stem| format!(" OR \"{stem}\"")).collect();
-            format!(" AND number IN (SELECT rowid / {PARTS} FROM words WHERE words MATCH '\"{start}\"*{or_stem}')")
+            let or_parts =
+                if parts.is_empty() { String::new() } else { format!(" OR (\"{}\")", parts.join("\" AND \"")) };
+            let query = format!("\"{start}\"*{or_stem}{or_parts}");
+            format!(" AND number IN (SELECT rowid / {PARTS} FROM words WHERE words MATCH '{query}')")
         };
         let words: String = search.terms.iter().map(has).collect();
         let readable = if words.is_empty() { "true" } else { "(kind != 2 OR owner IS :owner)" };

@@ -1,7 +1,8 @@
 //! Cuts text into the words that a search compares, whatever their case, accents or vowel marks.
 
-use icu_properties::CodePointMapData;
-use icu_properties::props::LineBreak;
+use any_ascii::any_ascii_char;
+use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, LineBreak, Script};
+use icu_properties::{CodePointMapData, CodePointSetData};
 use rust_stemmers::{Algorithm, Stemmer};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
@@ -11,10 +12,12 @@ use unicode_normalization::char::is_combining_mark;
 /// The stemmer leaves most of these on, since any of them may also begin a word.
 const ARABIC_PROCLITICS: [&[&str]; 3] = [&["و", "ف"], &["ب", "ل", "ك", "س"], &["ال", "ل"]];
 const ARABIC_ARTICLE: &str = "ال";
-const ARABIC_ZEROS: [char; 2] = ['٠', '۰'];
+/// Kaf and yeh look alike in both, and which is typed depends on the keyboard.
+const PERSIAN_FORMS: [(char, char); 2] = [('\u{6a9}', '\u{643}'), ('\u{6cc}', '\u{64a}')];
 const ARABIC_STRETCH: char = 'ـ';
 /// In characters. A longer word is known by its start.
 const LONGEST_WORD: usize = 32;
+const MOST_PARTS: usize = 8;
 /// In characters. What is left of a search's word must be a whole root, or it would find unrelated words.
 const SHORTEST_ROOT: usize = 3;
 /// In characters. Text with no spaces is filed as every stretch of this length, since a word may start anywhere in it.
@@ -26,14 +29,32 @@ fn fold(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
-    // In Thai and its like, a mark is a vowel or a tone, and makes another word.
-    let counts = |&c: &char| (!is_combining_mark(c) || is_unspaced(c)) && c != ARABIC_STRETCH;
-    text.nfkd().filter(counts).map(plain_digit).flat_map(char::to_lowercase).collect()
+    let mut folded = String::with_capacity(text.len());
+    // By way of capitals, since "ß" and "ς" are only the small forms of "SS" and "Σ".
+    for c in text.nfkd().filter(|&c| !is_accent(c)).flat_map(char::to_uppercase).flat_map(char::to_lowercase) {
+        if has_ascii_form(c) {
+            folded.extend(any_ascii_char(c).chars().map(|c| c.to_ascii_lowercase()));
+        } else if !is_invisible(c) || !folded.ends_with(is_unspaced) {
+            folded.push(PERSIAN_FORMS.iter().find(|(persian, _)| *persian == c).map_or(c, |(_, arabic)| *arabic));
+        }
+    }
+    folded
 }
 
-fn plain_digit(c: char) -> char {
-    let value = |zero: &char| char::from_digit(u32::from(c).checked_sub(u32::from(*zero))?, 10);
-    ARABIC_ZEROS.iter().find_map(value).unwrap_or(c)
+/// In Thai and its like, a mark is a vowel or a tone, and makes another word.
+fn is_accent(c: char) -> bool {
+    is_combining_mark(c) && !is_unspaced(c) || c == ARABIC_STRETCH
+}
+
+/// Latin letters, and the digits of any script. Other words would come out alike that are not.
+fn has_ascii_form(c: char) -> bool {
+    CodePointMapData::<Script>::new().get(c) == Script::Latin
+        || CodePointMapData::<GeneralCategory>::new().get(c) == GeneralCategory::DecimalNumber
+}
+
+/// As a zero-width space is. It counts as a hyphen, except in text that has no spaces.
+fn is_invisible(c: char) -> bool {
+    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c)
 }
 
 fn is_of_a_word(c: char) -> bool {
@@ -98,21 +119,27 @@ fn readings(word: &str) -> Vec<&str> {
     })
 }
 
-/// One word of a search. A message must have a word that starts so, or one that has one of the stems.
+/// One word of a search. A message must have a word that starts so, or one that has one of the stems,
+/// or all the parts.
 pub struct Term {
     pub start: String,
     pub stems: Vec<String>,
+    /// Of a word such as `hand-over`, which others write with a space. Empty for any other.
+    pub parts: Vec<String>,
 }
 
 pub fn terms(search: &str) -> Vec<Term> {
-    let term = |start: String| {
+    let term = |word: &str| {
+        let start = String::from_iter(joined(word));
+        let parts = word.split(|c| !is_of_a_word(c)).filter(|part| !part.is_empty()).take(MOST_PARTS);
+        let parts = Some(Vec::from_iter(parts.map(|part| undotted(&String::from_iter(joined(part))))));
         let bare = start.strip_prefix(ARABIC_ARTICLE).unwrap_or(&start);
         let roots = readings(&start).into_iter().skip(1).filter(|rest| rest.chars().count() >= SHORTEST_ROOT);
-        Term { stems: [bare].into_iter().chain(roots).filter_map(arabic_stem).collect(), start: undotted(&start) }
+        let stems = [bare].into_iter().chain(roots).filter_map(arabic_stem).collect();
+        Term { stems, start: undotted(&start), parts: parts.filter(|parts| parts.len() > 1).unwrap_or_default() }
     };
     let search = spaced(fold(search), false).replace(CELL_ENDS, " ");
-    let starts = search.split_whitespace().map(|word| String::from_iter(joined(word)));
-    starts.filter(|start| !start.is_empty()).map(term).collect()
+    search.split_whitespace().map(term).filter(|term| !term.start.is_empty()).collect()
 }
 
 /// `ref:office-12` gives `refoffice12`, `office12` and `12`, so that a search may start at any part.
@@ -147,7 +174,10 @@ mod tests {
     fn finds(text: &str, search: &str) -> bool {
         let matches =
             |term: &Term, word: &str| word.starts_with(&term.start) || term.stems.iter().any(|stem| stem == word);
-        terms(search).iter().all(|term| words([text]).split(' ').any(|word| matches(term, word)))
+        let words = words([text]);
+        let has = |part: &String| words.split(' ').any(|word| word == part);
+        let has_parts = |term: &Term| !term.parts.is_empty() && term.parts.iter().all(has);
+        terms(search).iter().all(|term| has_parts(term) || words.split(' ').any(|word| matches(term, word)))
     }
 
     #[test]

@@ -1,4 +1,4 @@
-"""docs/page.md: only "a letter of over 12 MiB can run out of room part way".
+"""docs/page.md: "a letter is accepted only if the outbox has room for all of it".
 
 Each office of a bulletin has 6 MiB left of its part of the outbox. A text with a file of 9 MiB must stay a draft.
 

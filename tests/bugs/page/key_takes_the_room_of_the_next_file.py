@@ -1,4 +1,4 @@
-"""docs/page.md: only "a letter of over 12 MiB can run out of room part way".
+"""docs/page.md: "a letter is accepted only if the outbox has room for all of it".
 
 A link with 12 MiB of the outbox, all free, sends files of 2 and 9 MiB. The letter must go whole, or stay a draft.
 

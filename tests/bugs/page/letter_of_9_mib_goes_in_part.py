@@ -1,4 +1,4 @@
-"""docs/page.md: only "a letter of over 12 MiB can run out of room part way".
+"""docs/page.md: "a letter is accepted only if the outbox has room for all of it".
 
 A personal link has 7 MiB left of its part of the outbox, and sends a text with a file of 9 MiB. The letter must be
 refused whole, and stay a draft.

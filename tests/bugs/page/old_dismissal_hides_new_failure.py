@@ -4,7 +4,7 @@ must be counted beside Sent, and the letter must stay. --control: the first warn
 
 import os
 
-from rig.mail import draft, send_draft
+from rig.mail import draft, send_draft, send_until_disk_fills
 from rig.office import MIB
 from rig.page_timers import serve, switch_off_for
 from rig.times import DAY, World
@@ -15,19 +15,16 @@ def test():
     net = World(2)
     laptop, away = net.offices
     away.stop()
-    laptop.restart("outbox_mb = 64")
     laptop.ready()
-    in_the_way = laptop.send(away, os.urandom(8 * MIB))
     id = draft(laptop, [away], "See the survey.", [os.urandom(13 * MIB)])
-    need(send_draft(laptop, id)[0] == 507, "all of it was taken")
+    need(send_until_disk_fills(laptop, id)[0] == 507, "all of it was taken")
     until(lambda: laptop.get("/v1/mail?folder=sent")["failed"] == 1, 30, "no first warning")
     if not CONTROL:
         laptop.json("PATCH", "/v1/mail", {"ids": [id], "read": True})
 
     away.start()
-    until(lambda: len(away.inbox()) == 2, 120, "the text was not delivered")
+    until(lambda: len(away.inbox()) == 1, 120, "the text was not delivered")
     away.drain()
-    laptop.await_state(in_the_way, "collected")
     until(lambda: send_draft(laptop, id)[0] == 204, 60, "the rest was not taken", 1)
     file = until(away.inbox, 120, "the file was not delivered")[0]["id"]
     away.json("POST", "/v1/collect", {"ids": [file], "rejected": "cannot open it"})

@@ -6,7 +6,7 @@ import os
 import time
 
 from rig.browser import browser
-from rig.mail import draft
+from rig.mail import draft, send_draft, send_until_disk_fills
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, need, run, within
@@ -17,14 +17,12 @@ def test():
     net.ready()
     a, b = net.offices
     b.stop()
-    secret = a.scoped("staff", "--can", "send,read", "--outbox-mb", 100 if CONTROL else 10).token
-    draft(a, [b], "The list of informants.", [os.urandom(4 * MIB) for _ in range(4)], token=secret)
+    staff = a.scoped("staff", "--can", "send,read")
+    secret, id = staff.token, draft(staff, [b], "The list of informants.", [os.urandom(16 * MIB)])
+    status = (send_draft if CONTROL else send_until_disk_fills)(staff, id)[0]
+    need(status == (204 if CONTROL else 507), f"Send gets {status}")
     do = browser(a, secret)
-    do("page.click('#tabs a[href=\"#drafts\"]')")
-    do("page.click('#rows a')")
-    do("page.locator('#chosen .chip').waitFor()")
-    do("page.click('#send')")
-    time.sleep(3)
+    do("page.click('#tabs a[href=\"#sent\"]')")
     do("page.click('#rows a')")
     do("button('Forward').waitFor()")
     shown = do("page.innerText('#reader')")

@@ -1,4 +1,4 @@
-"""docs/page.md: only "a letter of over 12 MiB can run out of room part way".
+"""docs/page.md: "a letter is accepted only if the outbox has room for all of it".
 
 The empty outbox has 10 MiB for a recipient, and a personal link sends a text with a file of 9 MiB. The letter must go
 whole, or stay a draft.

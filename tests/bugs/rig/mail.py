@@ -1,6 +1,7 @@
 """Steps of the staff page and of its office's administrators."""
 
 import os
+from resource import RLIM_INFINITY, RLIMIT_FSIZE, prlimit
 
 from .office import MIB, letter
 from .program import must
@@ -26,6 +27,14 @@ def draft(office, to, text, files=(), bulletin=False, **more):
 
 def send_draft(office, id):
     return office.call("POST", f"/v1/mail/{id}/send", {"editor": "e", "count": 1})
+
+
+def send_until_disk_fills(office, id):
+    """Sends a draft at an office whose bodies can grow by a text, but not by a large file, unknown to it."""
+    prlimit(office.pid, RLIMIT_FSIZE, ((office.data / "bodies").stat().st_size + MIB, RLIM_INFINITY))
+    answer = send_draft(office, id)
+    prlimit(office.pid, RLIMIT_FSIZE, (RLIM_INFINITY, RLIM_INFINITY))
+    return answer
 
 
 def items(office, folder, query=""):

@@ -76,6 +76,24 @@ pub struct Letter {
     pub files: Vec<File>,
     /// The failed letter that this one sends again.
     pub replaces: Option<String>,
+    /// Whose private letter this one answers.
+    #[serde(default)]
+    pub person: Option<Person>,
+}
+
+impl Letter {
+    /// At any other office, that channel may be a namesake's.
+    pub fn check_person(&self, recipients: &[OfficeId]) -> Result<()> {
+        let person = self.person.as_ref().filter(|person| self.channel.as_ref() == Some(&person.channel));
+        let is_hers_alone = person.is_none_or(|person| recipients == [person.office]);
+        is_hers_alone.then_some(()).ok_or_else(|| Error::bad_request("an answer to a person goes only to her office"))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Person {
+    pub office: OfficeId,
+    pub channel: String,
 }
 
 /// All offices, a site or a group that was chosen under To.

@@ -10,12 +10,12 @@ use crate::office::IS_FINISHING;
 use crate::outbox::bulletins;
 use crate::outbox::send::{Options, admit, blank_draft_for};
 use crate::outbox::staging::{PIECE, Staging, abandon, as_passing};
-use crate::types::{Code, DEFAULT_CHANNEL, Meta};
+use crate::types::{Code, DEFAULT_CHANNEL, LARGEST_MESSAGE, Meta};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join_all};
 use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{MAX_BODY, Part, Priority};
@@ -24,9 +24,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A letter that comes to no more than this needs room for all of it at once. Its recipients share each body.
+/// A letter that comes to no more than this, and has no large file, goes in one commit. Its recipients share each body.
 const BATCH_BYTES: u64 = 12 << 20;
 const BATCH_MESSAGES: usize = 10_000;
+const QUESTIONS_AT_ONCE: usize = 64;
 const MOST_MESSAGES: usize = 50_000;
 
 /// What one message to each recipient carries: the text, or a file.
@@ -99,10 +100,13 @@ impl<'a> Plan<'a> {
         if self.total() > MOST_MESSAGES {
             return Err(Error::new(Code::TooLarge, format!("a letter may come to {MOST_MESSAGES} messages at most")));
         }
+        if self.bytes() > LARGEST_MESSAGE {
+            return Err(Error::new(Code::TooLarge, "a letter's text and files may come to 2 GiB at most"));
+        }
         for file in &self.stored.letter.files {
             self.stored.has_chunks(&mail.api.office, file, file.chunks())?.then_some(()).ok_or_else(not_whole)?;
         }
-        self.recipients(mail)?;
+        self.stored.letter.check_person(&self.recipients(mail)?)?;
         (0..self.slices.len()).try_for_each(|part| self.blank(mail, access, part).map(drop))
     }
 
@@ -157,35 +161,34 @@ impl<'a> Plan<'a> {
         Ok(staging)
     }
 
-    /// Asks the store about a letter of several commits, before the first. A long one may wait for room between its
-    /// parts, so it is refused only for a part that can never fit.
-    async fn check_room(&self, mail: &Mail, access: &Access) -> Result<()> {
+    /// Asks the store about all of a letter that takes several commits, before the first. Gives the offices that a
+    /// bulletin must pass over.
+    async fn check_room(&self, mail: &Mail, access: &Access) -> Result<BTreeSet<OfficeId>> {
         if !self.has_several_commits() {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         let blank = self.blank(mail, access, 0)?;
-        let drafts = Vec::from_iter(self.recipients(mail)?.into_iter().map(|to| Draft { to, ..blank.clone() }));
-        let is_long = self.bytes() > BATCH_BYTES;
-        let largest = self.slices.iter().map(|slice| slice.len).max().unwrap_or_default();
-        let bytes = if is_long { largest } else { self.bytes() };
-        // An upload needs disk for each recipient's key at once, and a smaller part only for one.
-        let asked = if largest > MAX_BODY as u64 { &drafts[..] } else { &drafts[..1] };
-        match ask_for_room(mail, bytes, asked).await {
-            Err(error) if error.error != Code::OutboxFull || error.never_fits => Err(error),
-            Err(_) if is_long => Ok(()),
-            // A bulletin needs room for only one of its recipients.
-            Err(full) if self.stored.letter.bulletin => {
-                ask_for_room(mail, bytes, &[]).await?;
-                for one in drafts.chunks(1) {
-                    match ask_for_room(mail, bytes, one).await {
-                        Err(error) if error.error == Code::OutboxFull => {}
-                        answer => return answer,
-                    }
-                }
-                Err(full)
-            }
-            answer => answer,
+        let mut drafts = Vec::from_iter(self.recipients(mail)?.into_iter().map(|to| Draft { to, ..blank.clone() }));
+        ask_for_room(mail, self.bytes(), &[]).await?;
+        // Each by itself, since one question about all would need disk for all their keys at once.
+        let mut answers = Vec::new();
+        for some in drafts.chunks(QUESTIONS_AT_ONCE) {
+            answers.extend(join_all(some.chunks(1).map(|one| ask_for_room(mail, self.bytes(), one))).await);
         }
+        let may_pass_over = self.stored.letter.bulletin && answers.iter().any(Result::is_ok);
+        let mut full = BTreeSet::new();
+        for (draft, answer) in drafts.iter().zip(answers) {
+            match answer {
+                Err(error) if error.error == Code::OutboxFull && may_pass_over => _ = full.insert(draft.to),
+                answer => answer?,
+            }
+        }
+        // A large file does need that disk.
+        if let Some(largest) = self.slices.iter().filter(|slice| slice.is_large()).map(|slice| slice.len).max() {
+            drafts.retain(|draft| !full.contains(&draft.to));
+            ask_for_room(mail, largest, &drafts).await?;
+        }
+        Ok(full)
     }
 
     fn has_several_commits(&self) -> bool {
@@ -194,7 +197,7 @@ impl<'a> Plan<'a> {
 
     /// The slices from `first` on that fit in one commit, and their bytes. A large file goes by itself.
     fn batch(&self, first: usize) -> (Range<usize>, u64) {
-        // A letter that cannot go whole gains nothing from large commits, which take memory.
+        // A letter that needs several commits anyway gains nothing from large commits, which take memory.
         let is_whole = !self.slices.iter().any(Slice::is_large) && self.bytes() <= BATCH_BYTES;
         let (mut numbers, mut bytes, most) = (first..first, 0, if is_whole { BATCH_BYTES } else { PIECE as u64 });
         for slice in self.slices[first..].iter().take((BATCH_MESSAGES / self.stored.letter.to.len()).max(1)) {
@@ -214,9 +217,8 @@ impl<'a> Plan<'a> {
     }
 
     async fn accept_batch(&self, mail: &Mail, access: &Access, dispatch: &mut Dispatch) -> Result<()> {
-        if dispatch.messages.is_empty() {
-            self.check_room(mail, access).await?;
-        }
+        let mut passed_over =
+            if dispatch.messages.is_empty() { self.check_room(mail, access).await? } else { BTreeSet::new() };
         let recipients = self.recipients(mail)?;
         let (numbers, bytes) = self.batch(dispatch.messages.len() / recipients.len());
         let (large, mut drafts) = (Some(&self.slices[numbers.start]).filter(|it| it.is_large()), Vec::new());
@@ -224,7 +226,7 @@ impl<'a> Plan<'a> {
             OptionFuture::from(large.is_none().then(|| mail.api.uploads.reserve(bytes as usize))).await.transpose()?;
         // The rest of a letter is of no use to an office that has been passed over.
         let earlier = dispatch.messages.iter().zip(recipients.iter().cycle());
-        let passed_over = BTreeSet::from_iter(earlier.filter(|(id, _)| id.is_none()).map(|(_, to)| *to));
+        passed_over.extend(earlier.filter(|(id, _)| id.is_none()).map(|(_, to)| *to));
         for number in numbers {
             let (slice, mut blank) = (&self.slices[number], self.blank(mail, access, number)?);
             if large.is_none() {
@@ -254,7 +256,7 @@ impl<'a> Plan<'a> {
 
 /// The store judges an upload at its beginning, as it would the messages.
 async fn ask_for_room(mail: &Mail, bytes: u64, drafts: &[Draft]) -> Result<()> {
-    let trial = Staging::begin(&mail.api, Some(bytes as u32), drafts).await?;
+    let trial = Staging::begin(&mail.api, Some(bytes.try_into().unwrap_or(u32::MAX)), drafts).await?;
     abandon(&mail.api, trial.staged().upload).await
 }
 
@@ -345,7 +347,7 @@ pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>
             }
         }
         let writing = mail.writing.lock().await;
-        let (mut stored, earlier) = (named()?, Dispatch::load(office, &id)?);
+        let (mut stored, earlier) = (named()?, dispatched(&mail, &id).await?);
         if !earlier.as_ref().is_some_and(Dispatch::is_complete) {
             refuse_if_removed(&mail, &id)?;
         }
@@ -392,11 +394,10 @@ async fn dispatch(
         mail.write_letter(id, edits.chain(mark_original(mail, access, plan, true)?).collect()).await?;
     }
     drop(writing);
-    // Its room is checked once, for all of it. Its own first parts or their keys must not then take that room.
-    let goes_whole = dispatch.messages.is_empty() && plan.has_several_commits() && plan.bytes() <= BATCH_BYTES;
-    let _turn = OptionFuture::from(goes_whole.then(|| mail.finishing.lock())).await;
+    // Its room is checked once, for all of it. No limit then refuses the rest, so two must not count on the same room.
+    let _turn = OptionFuture::from(plan.has_several_commits().then(|| mail.finishing.lock())).await;
     while !dispatch.is_complete() {
-        let is_finishing = goes_whole && !dispatch.messages.is_empty();
+        let is_finishing = !dispatch.messages.is_empty();
         let accepting = IS_FINISHING.scope(is_finishing, plan.accept_batch(mail, access, &mut dispatch));
         if let Err(error) = accepting.await.map_err(as_passing) {
             let is_refusal = !matches!(error.error, Code::Busy | Code::OutcomeUnknown | Code::Internal);

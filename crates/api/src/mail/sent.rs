@@ -112,6 +112,7 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         item.kind = if dispatch.is_some() { Kind::Sent } else { Kind::Draft };
         (item.subject, item.text) = (letter.subject.clone(), letter.text.clone());
         (item.version, item.replaces) = (Some(stored.version.clone()), letter.replaces.clone());
+        item.person = letter.person.clone();
         for file in &letter.files {
             // One that is damaged must be attached again, like one that was cut short.
             let whole = dispatch.is_some()

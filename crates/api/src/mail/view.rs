@@ -1,6 +1,6 @@
 //! The JSON that the page reads.
 
-use super::letter::{Audience, File, Version};
+use super::letter::{Audience, File, Person, Version};
 use crate::types::{ExposureView, Meta};
 use serde::Serialize;
 use splitmesh_roster::OfficeId;
@@ -70,6 +70,7 @@ pub struct Item {
     pub exposure: Option<ExposureView>,
     pub version: Option<Version>,
     pub replaces: Option<String>,
+    pub person: Option<Person>,
 }
 
 #[derive(Serialize)]

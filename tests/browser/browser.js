@@ -9,7 +9,7 @@ import { execFileSync } from "node:child_process";
 import { mkdirSync, readdirSync, rmSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
+import { after, afterEach, before } from "node:test";
 import { chromium, firefox } from "playwright-core";
 import { Network, PATIENCE_MS, splitmesh, until } from "./network.js";
 import { Proxy } from "./proxy.js";
@@ -52,16 +52,6 @@ export function setUp(offices = 3, { hasBackCache = false, env = {} } = {}) {
     await browser?.close();
     await network.stop();
   });
-}
-
-/**
- * The test of an open bug, which must fail with just these words.
- * @param {string} name
- * @param {string} words
- * @param {(words: string) => Promise<void>} run
- */
-export function expectedToFail(name, words, run) {
-  test(`expected to fail: ${name}`, () => assert.rejects(run(words), { message: words }));
 }
 
 /** One tab, with the parts of the page that tests use. */
@@ -120,21 +110,17 @@ export class Tab {
   }
 
   /**
-   * Opens another link in this tab, as from the address bar.
+   * Gives this token when the tab asks for one, and waits until it shows that link's mail.
    * @param {{ token: string }} owner
    */
-  follow({ token }) {
-    return this.page.evaluate((token) => void (location.hash = `token=${token}`), token);
+  async signIn({ token }) {
+    await unlock(this.page, token);
+    await this.sees(`Signed in as ${token.split(".")[0]}`);
   }
 
-  /**
-   * Waits until the tab shows this link's mail.
-   * @param {{ token: string }} owner
-   */
-  async isUnder({ token }) {
-    // A document that is being replaced gives no answer.
-    await until(() => this.page.evaluate((token) => sessionStorage.token === token, token).catch(() => false));
-    await this.page.locator("nav").waitFor();
+  /** All that the tab keeps over a reload. */
+  stored() {
+    return this.page.evaluate(() => JSON.stringify([sessionStorage, localStorage, document.cookie, history.state]));
   }
 
   /** @param {string} name */
@@ -219,9 +205,11 @@ export async function open(office, { token, width = 1200, locale = "en-GB", hasT
     if (dialog.type() !== "beforeunload") complaints.push(`a script ran: ${dialog.message()}`);
     dialog.accept();
   });
-  const link = token === undefined ? splitmesh(office, ["page"]) : `${office.api}/#token=${token}`;
-  await page.goto(link.replace(office.api, proxy.url));
-  if (token === undefined) await unlock(page, (await readFile(join(office.dir, "token"), "utf8")).trim());
+  await page.goto(splitmesh(office, ["page"]).replace(office.api, proxy.url));
+  if (token !== "") {
+    await unlock(page, token ?? (await readFile(join(office.dir, "token"), "utf8")).trim());
+    await page.locator("#holder, .notice").filter({ visible: true }).waitFor();
+  }
   return new Tab(page, proxy);
 }
 

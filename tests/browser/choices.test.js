@@ -5,9 +5,9 @@ import { randomBytes } from "node:crypto";
 import { beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, emptyInbox, items, person, splitmesh, until } from "./network.js";
+import { call, deliver, emptyInbox, items, list, person, splitmesh, until, withFullDisk } from "./network.js";
 
-setUp();
+setUp(5);
 
 const MIB = 2 ** 20;
 const sender = () => network.office(1);
@@ -18,6 +18,19 @@ let tokens = 0;
 /** A token has drafts of its own. */
 function writer() {
   return { ...sender(), token: splitmesh(sender(), ["token", "create", `writer-${++tokens}`, "--can", "send,read"]) };
+}
+
+/**
+ * Presses Send at an office whose disk fills just then. It must be a new one, with no room that old mail has freed.
+ * @param {import("./browser.js").Tab} tab
+ * @param {import("./network.js").Office} owner
+ */
+async function sendOnlyText(tab, owner) {
+  await until(async () => (await items(owner))[0]?.files[0]?.whole);
+  await withFullDisk(owner, async () => {
+    await tab.press("Send");
+    await tab.sees("before all of it was in line");
+  });
 }
 
 beforeEach(() => emptyInbox(recipient()));
@@ -55,8 +68,10 @@ test("an earlier removal's Undo does not stand for one that the office has yet t
   await tab.read("second");
   const marking = tab.proxy.hold(/PATCH/);
   await tab.press("Remove");
-  assert.equal(await tab.page.getByRole("button", { name: "Undo" }).count(), 0);
+  const withUndo = tab.page.locator(".notice").filter({ has: tab.page.getByRole("button", { name: "Undo" }) });
+  assert.match(await withUndo.innerText(), /^second: Not removed yet/);
   marking.release("pass");
+  await tab.sees("You can put it back");
   await tab.press("Undo");
   await tab.lists(["second"]);
 });
@@ -105,12 +120,13 @@ test("a forward whose file is slow to come leaves the next letter alone", async 
 });
 
 test("a forward of a letter that has partly arrived says so", async () => {
-  const token = splitmesh(sender(), ["token", "create", "half", "--can", "send,read", "--outbox-mb", "16"]);
-  const writing = await open(sender(), { token });
+  const owner = network.office(4);
+  const writing = await open(owner, owner);
   await writing.write({ to: ["office-2"], subject: "Half", text: "The film follows." });
   await writing.attach(film(16 * MIB));
-  await writing.press("Send");
+  await sendOnlyText(writing, owner);
   const tab = await open(recipient());
+  await tab.sees("Some parts are not here", tab.rows);
   await tab.read("Half");
   await tab.press("Forward");
   await tab.sees("the rest is not forwarded");
@@ -204,13 +220,12 @@ test("a text too long to be saved as its tab closes is saved at once", async () 
 });
 
 test("a letter that is not all sent can be cancelled, and only then removed", async () => {
-  const token = splitmesh(sender(), ["token", "create", "cramped", "--can", "send,read", "--outbox-mb", "16"]);
-  const tab = await open(sender(), { token });
+  const owner = network.office(5);
+  const tab = await open(owner, owner);
   await network.restart(recipient(), async () => {
     await tab.write({ to: ["office-2"], subject: "Too much", text: "The list." });
     await tab.attach(film(16 * MIB));
-    await tab.press("Send");
-    await tab.sees("Too many messages are waiting");
+    await sendOnlyText(tab, owner);
     await tab.read("Too much");
     await tab.sees("Not all sent", tab.reader);
     assert.equal(await tab.reader.getByRole("button", { name: "Remove" }).count(), 0);
@@ -221,6 +236,31 @@ test("a letter that is not all sent can be cancelled, and only then removed", as
     await tab.press("Remove");
     await tab.sees("You can put it back");
   });
+});
+
+test("text does not go alone when its large file has no room beside earlier mail", async () => {
+  const owner = person(sender(), "cramped", "--outbox-mb", "20");
+  const tab = await open(owner, owner);
+  await network.restart(recipient(), async () => {
+    await call(owner, "messages?to=office-2", { method: "POST", body: film(13 * MIB).buffer });
+    await tab.write({ to: ["office-2"], subject: "Second", text: "Go by the attached map." });
+    await tab.attach(film(13 * MIB));
+    await tab.press("Send");
+    await tab.sees("Too many messages are waiting");
+    assert.equal((await list(owner, "messages")).length, 1, "its text is accepted");
+    assert.equal((await items(owner))[0]?.subject, "Second");
+  });
+  await until(async () => (await list(owner, "messages"))[0]?.state === "delivered");
+});
+
+test("a letter to a mistyped channel is not called delivered", async () => {
+  const [owner, chen] = [person(sender(), "typist"), person(recipient(), "chen")];
+  const tab = await open(owner, owner);
+  await tab.write({ to: ["office-2"], subject: "For Chen" });
+  await tab.channel.fill("Chen");
+  await tab.press("Send");
+  await tab.sees(/^(Delivered|At their office)$/, tab.rows);
+  assert.deepEqual([await items(chen, "inbox"), await tab.page.getByText("Delivered").count()], [[], 0]);
 });
 
 test("a letter whose file cannot fit is refused at once, with the reason, and stays a draft", async () => {

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isFirefox, network, open, setUp } from "./browser.js";
+import { isFirefox, network, open, setUp, unlock } from "./browser.js";
 import { binary, call, deliver, emptyInbox, items, list, person, until } from "./network.js";
 
 setUp();
@@ -43,16 +43,17 @@ test("a link that met an outage does not open later in another's tab", async () 
   const [amina, bea] = [person(recipient(), "amina"), person(recipient(), "bea")];
   await deliver(sender(), recipient(), { channel: "bea", subject: "Your test" });
   const tab = await open(amina, amina);
-  await tab.sees("No messages");
+  await tab.press("Sign out");
+  await tab.sees("needs your token");
   tab.proxy.treat(/./, "drop request");
-  await tab.follow(bea);
-  await tab.sees("Not answering");
+  await unlock(tab.page, bea.token);
+  await tab.sees("that token was not used");
   // Bea gives up, and leaves.
   await sleep(15_000);
   tab.proxy.heal();
   await tab.sees(/Your test|No messages|needs your token/);
   assert.ok(!(await tab.page.getByText("Your test").isVisible()), "it shows her letter");
-  await tab.follow(bea);
+  await tab.signIn(bea);
   await tab.sees("Your test");
 });
 

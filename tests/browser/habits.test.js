@@ -98,7 +98,7 @@ test("a draft follows its office to a new name, and not the name to another offi
   rename("office-8", "office-7");
   await tab.text.fill("for the seventh alone");
   await tab.press("Send");
-  await tab.sees("Delivered", tab.rows.filter({ hasText: "To Goma" }));
+  await tab.sees("At their office", tab.rows.filter({ hasText: "To Goma" }));
   const inboxes = await Promise.all([7, 8].map((number) => list(network.office(number), "inbox")));
   assert.deepEqual(
     inboxes.map(({ length }) => length),

@@ -19,12 +19,12 @@ test("the page shows nothing without its token, and keeps the token out of the a
   }
   const tab = await open(network.office(1));
   await tab.sees("Ready to send");
-  assert.equal(tab.page.url(), `${tab.proxy.url}/`);
+  assert.equal(tab.page.url(), `${tab.proxy.url}/#inbox`);
   await tab.page.reload();
   await tab.sees("No messages");
 });
 
-test("a wrong link keeps the good token, and Back stays on the page", async () => {
+test("Back stays on the page", async () => {
   await deliver(network.office(1), network.office(2), { subject: "Kept" });
   const tab = await open(network.office(2));
   await tab.read("Kept");
@@ -33,8 +33,6 @@ test("a wrong link keeps the good token, and Back stays on the page", async () =
   await tab.sees("Kept", tab.reader);
   await tab.page.evaluate(() => history.back());
   await tab.sees("Choose a message");
-  await tab.page.evaluate(() => (location.hash = "token=wrong"));
-  await tab.sees("That token is old");
   await tab.page.reload();
   await tab.lists(["Kept"]);
 });
@@ -114,11 +112,46 @@ test("a token with + and & in it opens the page", async () => {
   await (await open(office)).page.getByRole("heading", { name: "office-3" }).waitFor();
 });
 
-test("a whole link of version 0.6 can be pasted for its token", async () => {
+test("a token in the address opens nothing, and is taken out of it", async () => {
   const office = network.office(1);
-  const { page } = await open(office, { token: "" });
-  await unlock(page, `${office.api}/#token=${office.token}`);
-  await page.locator("#write").waitFor();
+  const tab = await open(office, { token: "" });
+  await tab.page.goto("about:blank");
+  await tab.page.goto(`${tab.proxy.url}/#token=${office.token}`);
+  await tab.sees("This page needs your token");
+  assert.deepEqual([tab.page.url(), tab.proxy.tokensSeen], [`${tab.proxy.url}/`, 0]);
+});
+
+test("the browser stores no token, and the header says whose link is in use", async () => {
+  const [office, amina] = [network.office(1), person(network.office(1), "named")];
+  for (const [{ token }, header] of /** @type {const} */ ([
+    [office, "The office's own link"],
+    [amina, "Signed in as named"],
+  ])) {
+    const tab = await open(office, { token, width: 360 });
+    await tab.page.reload();
+    await tab.sees("Ready to send");
+    assert.ok(!(await tab.stored()).includes(token.slice(-20)), "it stores the token");
+    await tab.sees(header, tab.page.locator("header"));
+    await tab.inspect("signed-in");
+  }
+});
+
+test("signing out locks each tab of that link, and a reload does not open it", async () => {
+  const amina = person(network.office(1), "signs-out");
+  const tab = await open(amina, amina);
+  const [other] = await Promise.all([
+    tab.page.context().waitForEvent("page"),
+    tab.page.evaluate(() => void window.open("/", "", "noopener")),
+  ]);
+  await unlock(other, amina.token);
+  await other.getByText("Ready to send").waitFor();
+  await tab.press("Sign out");
+  for (const page of [tab.page, other]) {
+    await page.locator("#token").waitFor();
+    await page.reload();
+    await page.locator("#token").waitFor();
+  }
+  assert.doesNotMatch(await tab.stored(), /page~/);
 });
 
 // Only Chromium's driver keeps a profile.

@@ -40,7 +40,7 @@ test("a letter with files goes to two offices as one item, is answered, and its 
   await writer.sees("Draft saved");
   await writer.inspect("write");
   await writer.press("Send");
-  await writer.sees("Delivered", writer.rows.filter({ hasText: "Convoy" }));
+  await writer.sees("At their office", writer.rows.filter({ hasText: "Convoy" }));
   await writer.sees("Urgent", writer.rows.first());
 
   const tab = await open(recipient());
@@ -76,7 +76,7 @@ test("a letter with files goes to two offices as one item, is answered, and its 
   await writer.folder("sent");
   await writer.read("Convoy");
   await writer.sees("Picked up", writer.reader.getByRole("listitem").filter({ hasText: "office-2" }));
-  await writer.sees("Delivered", writer.reader.getByRole("listitem").filter({ hasText: "office-3" }));
+  await writer.sees("At their office", writer.reader.getByRole("listitem").filter({ hasText: "office-3" }));
   assert.equal(await writer.reader.locator(".letter").textContent(), text);
   await savesMap(writer);
 

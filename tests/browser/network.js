@@ -5,7 +5,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, statSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -102,6 +102,16 @@ export async function deliver(from, to, options, body = "words") {
 export async function emptyInbox(office) {
   const ids = (await list(office, "inbox")).map(({ id }) => id);
   await call(office, "collect", { method: "POST", body: JSON.stringify({ ids }) });
+}
+
+/**
+ * Meanwhile the office's bodies can grow by a letter's text, but not by a large file. It cannot tell that beforehand.
+ * @param {Office} office
+ * @param {() => Promise<unknown>} meanwhile
+ */
+export async function withFullDisk({ dir, pid }, meanwhile, spareBytes = 2 ** 20) {
+  execFileSync("prlimit", [`--pid=${pid}`, `--fsize=${statSync(join(dir, "data", "bodies")).size + spareBytes}:`]);
+  await meanwhile().finally(() => execFileSync("prlimit", [`--pid=${pid}`, "--fsize=unlimited:"]));
 }
 
 export class Network {

@@ -7,7 +7,7 @@ import { randomBytes } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { call, deliver, emptyInbox, list, Network, splitmesh, until } from "./network.js";
+import { call, deliver, emptyInbox, list, Network, splitmesh, until, withFullDisk } from "./network.js";
 
 const MIB = 2 ** 20;
 const network = new Network();
@@ -118,7 +118,7 @@ test("a large letter that cannot fit stays a draft, sends nothing, and goes once
   assert.deepEqual(await list(recipient, "inbox"), []);
 });
 
-test("a letter that the outbox has no room for stays a draft, or if large says so and goes on later, once", async () => {
+test("a letter that the outbox has no room for stays a draft, and one that the disk stops goes on later, once", async () => {
   const [office, recipient] = [network.office(1), network.office(2)];
   const settings = join(office.dir, "settings.toml");
   const original = readFileSync(settings, "utf8");
@@ -138,6 +138,10 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   const exact = `outbox_mb_per_recipient = 36\nspares_give_way = false\n${others}`;
   await network.restart(office, () => writeFileSync(settings, exact));
   assert.equal(await large.send(), 507);
+  assert.deepEqual((await subjects(office, "drafts")).sort(), ["Large", "Small"]);
+
+  await network.restart(office, () => writeFileSync(settings, original));
+  await withFullDisk(office, async () => assert.equal(await large.send(), 507));
   const { items, failed } = await folder(office, "sent&only=failed");
   assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
 

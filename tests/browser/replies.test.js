@@ -4,9 +4,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { deliver, items, person, splitmesh, until } from "./network.js";
+import { call, deliver, items, person, splitmesh, until } from "./network.js";
 
-setUp(2);
+setUp(3);
 
 /**
  * @param {Office} writer
@@ -87,4 +87,37 @@ test("a reply for someone who has left does not reach a namesake", async () => {
     !(await items(namesake, "inbox")).some(({ subject }) => subject === "Re: Last pay"),
     "the other Omar reads it",
   );
+});
+
+test("an answer to a person reaches no namesake at an office that is added under To", async () => {
+  const [author, namesake] = [person(network.office(1), "gita"), person(network.office(3), "gita")];
+  const reader = person(network.office(2), "hugo");
+  await write(author, "hugo", "Diagnosis");
+  const tab = await open(reader, reader);
+  await tab.read("Diagnosis");
+  await tab.press("Reply");
+  await tab.choose("office-3");
+  await tab.sees("Draft saved");
+  const { id, version } = (await items(reader))[0] ?? {};
+  await assert.rejects(call(reader, `mail/${id}/send`, { method: "POST", body: JSON.stringify(version) }), /400/);
+  await tab.page.reload();
+  await tab.sees("Draft saved");
+  await tab.press("Send");
+  await tab.sees("This answers a private letter");
+  await tab.press("Leave out office-3");
+  await tab.press("Send");
+  await until(async () => (await items(author, "inbox")).some(({ subject }) => subject === "Re: Diagnosis"));
+  assert.deepEqual(await items(namesake, "inbox"), []);
+});
+
+test("the office's own link forwards a letter to a colleague", async () => {
+  const [office, colleague] = [network.office(3), person(network.office(3), "ines")];
+  await deliver(network.office(1), office, { channel: "desk", subject: "Visa" });
+  const tab = await open(office);
+  await tab.read("Visa");
+  await tab.press("Forward");
+  await tab.choose("office-3");
+  await tab.channel.fill("ines");
+  await tab.press("Send");
+  await until(async () => (await items(colleague, "inbox"))[0]?.subject === "Fwd: Visa");
 });

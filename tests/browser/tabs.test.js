@@ -62,8 +62,7 @@ test("words typed under a revoked link are not shown or saved under the next lin
   saving.release("pass");
   await tab.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
   await tab.sees("This token has been withdrawn");
-  await tab.follow(guard);
-  await tab.isUnder(guard);
+  await tab.signIn(guard);
   await tab.page.reload();
   await tab.write({ subject: "The guard's own" });
   await tab.sees("Draft saved");

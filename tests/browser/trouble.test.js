@@ -54,7 +54,7 @@ test("a message that its recipient really lost is counted as failed, can be read
   await tab.sees("Draft saved");
   const drafted = readFileSync(path);
   await tab.press("Send");
-  await tab.sees("Delivered", tab.rows.filter({ hasText: "Password day" }));
+  await tab.sees("At their office", tab.rows.filter({ hasText: "Password day" }));
   await network.restart(recipient, async () => {
     rmSync(join(recipient.dir, "data"), { recursive: true });
     // Of what the sending wrote, only the message's body and key reach the end of a block. So it cannot be resent.
@@ -79,7 +79,7 @@ test("a message that its recipient really lost is counted as failed, can be read
 
   await tab.press("Send again");
   await tab.press("Send");
-  await tab.sees("Delivered", tab.rows.first().filter({ hasText: "Password day" }));
+  await tab.sees("At their office", tab.rows.first().filter({ hasText: "Password day" }));
   await tab.seesNo("1 failed");
   const [again] = await until(() => list(recipient, "inbox"));
   assert.equal(await (await call(recipient, `inbox/${again?.id}`)).text(), text);

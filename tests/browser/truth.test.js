@@ -129,7 +129,7 @@ test("a sent copy says until when it is kept, and leaves the page once it is era
   await tab.press("Send");
   await tab.read("Names");
   await tab.sees("This copy is kept until");
-  await tab.sees("Delivered", tab.reader);
+  await tab.sees("At their office", tab.reader);
   await call(recipient(), `mail/${(await items(recipient(), "sent"))[0]?.id}`, { method: "DELETE", body: "{}" });
   await tab.sees("This message is no longer here");
   await tab.sees("No sent messages are here");

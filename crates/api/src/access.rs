@@ -1,9 +1,11 @@
 //! Whose request this is, and what it may do.
 //!
 //! The `guard` holds each request against the `tokens`. A `proof` goes the other way: it shows a client the office.
+//! A `session` stands for a token in a browser.
 
 pub mod guard;
 pub mod proof;
+pub mod session;
 pub mod tokens;
 
 use crate::error::{Error, Result};
@@ -22,12 +24,20 @@ pub struct Access {
     /// `None` for the file `token`, which has all rights.
     scoped: Option<Arc<Token>>,
     tokens: Arc<Tokens>,
+    /// `None` if the request has the token itself.
+    session: Option<session::Span>,
 }
 
 impl Access {
     pub fn of(tokens: &Arc<Tokens>, secret: &str) -> Result<Self> {
-        let scoped = if tokens.is_own(secret) { None } else { Some(in_force(tokens.find(secret))?) };
-        Ok(Self { scoped: scoped.map(Arc::new), tokens: tokens.clone() })
+        let (session, scoped) = if tokens.is_own(secret) {
+            (None, None)
+        } else if let Some((span, scoped)) = session::open(tokens, secret)? {
+            (Some(span), scoped)
+        } else {
+            (None, Some(in_force(tokens.find(secret))?))
+        };
+        Ok(Self { scoped: scoped.map(Arc::new), tokens: tokens.clone(), session })
     }
 
     /// Fails if the token has been revoked or suspended since the request began.

@@ -28,6 +28,7 @@ mod state;
 mod types;
 
 pub use access::proof;
+pub use access::session::claim_in_credential;
 pub use access::tokens::{
     Revocations, Scope, StoppedTokens, Suspension, Way, check_name as check_token_name, keep_listed_in_backup,
 };

@@ -1,7 +1,7 @@
 //! Every path, and the right that it needs.
 
 use crate::access::tokens::manage;
-use crate::access::{Access, guard};
+use crate::access::{Access, guard, session};
 use crate::admin::{audit, backup, roster};
 use crate::error::{Error, Result};
 use crate::http::params::{NoQuery, Query};
@@ -14,7 +14,7 @@ use crate::{Api, mail};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header;
-use axum::middleware::{from_extractor, from_fn_with_state, map_request_with_state};
+use axum::middleware::{from_extractor, from_fn_with_state, map_request, map_request_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, delete, get, post};
 use splitmesh_node::metrics::CONTENT_TYPE;
@@ -67,10 +67,12 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", bare(get(status::json)))))
         .merge(needing(&[Right::Send, Right::Read], mail::routes(api.clone()).route_layer(at_the_keeper)))
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/fleet", bare(get(fleet::json)))))
+        .route("/v1/session", bare(post(session::begin)))
         .route("/v1/token", bare(get(status::of_token)))
         .route("/v1/openapi.json", bare(get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI))))
         .method_not_allowed_fallback(wrong_method)
         .fallback(async || Error::new(Code::NotFound, "no such path: /v1/openapi.json lists them all"))
+        .layer(map_request(session::confine))
         .layer(from_fn_with_state(api.clone(), guard::guard))
         .merge(open)
         .with_state(api)

@@ -16,7 +16,7 @@ def test():
     id = draft(a, [b], "See the survey.", [os.urandom(300_000)])
     tabs = [browser(a), browser(a)]
     for tab in tabs:
-        tab("page.evaluate(() => location.hash = '#drafts')")
+        tab("page.click('#tabs a[href=\"#drafts\"]')")
         tab("page.getByText('See the survey.').locator('visible=true').first().click()")
         tab("page.locator('#attached li').waitFor()")
     tabs[0]("page.click('#attached button')")

@@ -1,4 +1,4 @@
-"""Amina's bulletin to a group waits for the office's link. Bea opens her own link in that tab, which tells her to use a
+"""Amina's bulletin to a group waits for the office's link. Bea signs her out of that tab, which tells her to use a
 new tab. She does, and closes that when she leaves. Her mail must not then open by itself in Amina's tab.
 --control: Bea takes a new tab from the start.
 """
@@ -33,10 +33,12 @@ def test():
     do("page.click('#send')")
     do("page.getByText('Leave this page open').waitFor()")
     if not CONTROL:
-        do(f"page.evaluate(() => void (location.hash = 'token={bea.token}'))")
+        do("button('Sign out').click()")
         do("page.getByText('in a new tab').waitFor()")
     do("globalThis.second = await page.context().browser().newPage()")
-    do(f"second.goto('http://{here.address}/#token={bea.token}')")
+    do(f"second.goto('http://{here.address}/')")
+    do(f"second.fill('#token', '{bea.token}')")
+    do("second.press('#token', 'Enter')")
     do("second.getByText('Your test was positive').waitFor()")
     do("second.close()")
 

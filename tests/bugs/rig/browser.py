@@ -34,6 +34,8 @@ def browser(office, token=None):
         need("error" not in answer, f"{code}: {answer}")
         return answer.get("ok")
 
-    do(f"page.goto('http://{office.address}/#token={token or office.token}')")
+    do(f"page.goto('http://{office.address}/')")
+    do(f"page.fill('#token', '{token or office.token}')")
+    do("page.press('#token', 'Enter')")
     do("page.locator('#office', {hasText: 'office'}).waitFor()")
     return do

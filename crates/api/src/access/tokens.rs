@@ -52,7 +52,7 @@ impl Digest {
         Self(digest::digest(&digest::SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
     }
 
-    fn matches(&self, other: &Self) -> bool {
+    pub(super) fn matches(&self, other: &Self) -> bool {
         constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
     }
 }
@@ -146,7 +146,7 @@ pub struct Token {
     /// It opens nothing, and keeps its drafts.
     pub is_suspended: bool,
     digest: Option<Digest>,
-    term: String,
+    pub(super) term: String,
     /// Its record as it was stored.
     stored: Vec<u8>,
 }
@@ -250,6 +250,11 @@ impl Tokens {
     pub fn find(&self, secret: &str) -> Result<Option<Token>> {
         let (digest, Some((name, _))) = (Digest::of(secret), secret.split_once('.')) else { return Ok(None) };
         Ok(self.named(name)?.filter(|token| token.digest.is_some_and(|own| own.matches(&digest))))
+    }
+
+    /// The token that has this [`Token::owner`], even a suspended one.
+    pub(super) fn of_owner(&self, owner: &str) -> Result<Option<Token>> {
+        Ok(self.named(name_of(owner))?.filter(|token| token.owner == owner))
     }
 
     /// As it is now. `None` if its record has been revoked or changed.

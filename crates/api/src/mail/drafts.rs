@@ -9,10 +9,13 @@ use crate::error::{Error, Result};
 use crate::http::params::Named;
 use crate::monitoring::status;
 use crate::types::{Code, LARGEST_MESSAGE, Right};
+use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
+use splitmesh_node::runtime::Handle;
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -20,7 +23,6 @@ const MOST_FILES: usize = 100;
 const MOST_AUDIENCES: usize = 100;
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct Save {
     letter: Letter,
     version: Version,
@@ -29,16 +31,15 @@ struct Save {
     /// The office that each name meant when the editor was shown it.
     #[serde(default)]
     recipients: BTreeMap<String, OfficeId>,
-    /// Send has been pressed since these words were typed, so they undo no removal.
-    #[serde(default)]
-    sending: bool,
 }
 
 /// A draft may break the rules for a message, since it is better kept than refused.
-pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
+///
+/// A save may have been delayed, so it undoes no removal. It answers `removed`, for an editor who is still at work.
+pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<Response> {
     access.require(Right::Send)?;
     check_id(&id)?;
-    let Save { letter, version, based_on, recipients, sending } = mail.read_json(body).await?;
+    let Save { letter, version, based_on, recipients } = mail.read_json(body).await?;
     letter.files.iter().try_for_each(|file| check_id(&file.id).map(drop))?;
     if letter.files.len() > MOST_FILES || letter.files.iter().any(|file| file.bytes > LARGEST_MESSAGE) {
         return Err(Error::new(Code::TooLarge, format!("a letter has at most {MOST_FILES} files of 2 GiB each")));
@@ -59,7 +60,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
                 return Err(conflict());
             }
             if is_same_editor && old.version.count >= version.count {
-                return Ok(StatusCode::NO_CONTENT);
+                return saved(office, &id);
             }
             // Another tab's version may still list a whole file, so that waits for the sweep if the disk has room.
             for file in old.letter.files.iter().filter(|old| letter.files.iter().all(|file| file.id != old.id)) {
@@ -79,15 +80,21 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
         let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
         allowance::check_text(&mail, &access, len_before, len_of(&stored)).await?;
         edits.push(stored.put(&id));
-        edits.extend((!sending).then(|| Removed::delete(&id)));
         edits.extend(stored.letter.files.iter().map(|file| (stored.use_of(&id, file), Some(Vec::new()))));
         mail.write_letter(&id, edits).await?;
         if !released.is_empty() {
             super::erasing::erase_released_files(&mail, released).await?;
         }
-        Ok(StatusCode::NO_CONTENT)
+        saved(office, &id)
     })
     .await
+}
+
+fn saved(office: &Handle, id: &str) -> Result<Response> {
+    Ok(match Removed::load_if_sound(office, id)? {
+        Some(_) => Json(serde_json::json!({ "removed": true })).into_response(),
+        None => StatusCode::NO_CONTENT.into_response(),
+    })
 }
 
 type ChunkName = Named<(String, String, u64)>;

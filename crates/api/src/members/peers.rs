@@ -69,7 +69,7 @@ impl Message {
 
 /// Marks a request that another member has passed on.
 #[derive(Clone)]
-struct Forwarded;
+pub(crate) struct Forwarded;
 
 pub fn not_serving(api: &Api) -> Error {
     Error::refused(Failure::NotServing { may_have_effect: false }, &api.office)

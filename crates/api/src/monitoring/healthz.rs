@@ -2,6 +2,7 @@
 
 use crate::App;
 use crate::access::proof::{self, CONNECTION_HEADER, PROOF_HEADER};
+use crate::access::session;
 use axum::Extension;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
@@ -18,7 +19,7 @@ const LOOKUP_TIME: Duration = Duration::from_millis(2);
 #[derive(Deserialize)]
 pub struct Challenge {
     challenge: String,
-    /// A scoped token, up to its last dot.
+    /// A scoped token or a session's credential, up to its last dot.
     token: Option<String>,
 }
 
@@ -31,7 +32,7 @@ pub async fn answer(
     let mut headers = None;
     if let Ok(Query(Challenge { challenge, token })) = query {
         let end_of_lookup = Instant::now() + LOOKUP_TIME;
-        let key = match api.tokens.proof_key(token.as_deref()) {
+        let key = match session::proof_key(&api.tokens, token.as_deref()) {
             Ok(key) => key,
             Err(error) => return crate::access::unchecked(error).into_response(),
         };

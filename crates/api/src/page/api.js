@@ -1,6 +1,6 @@
 // The calls that the page makes, and their types.
 
-import { Locked, Outage, request } from "./connection.js";
+import { parse, request } from "./connection.js";
 
 /**
  * @typedef {{
@@ -24,6 +24,7 @@ import { Locked, Outage, request } from "./connection.js";
  * @typedef {{ editor: string, count: number }} Version
  * @typedef {{ site: string | null, group: string | null, offices: number[] }} Audience
  *   Its `offices` are those that a letter names only for being in it.
+ * @typedef {{ office: number, channel: string }} Person Whose private letter is being answered.
  * @typedef {"inbox" | "drafts" | "sent" | "removed"} Folder
  * @typedef {{
  *   id: string, kind: "received" | "draft" | "sent" | "sent_by_program", offices: string[], subject: string,
@@ -33,7 +34,7 @@ import { Locked, Outage, request } from "./connection.js";
  *   version: Version | null, replaces: string | null, bulletin: boolean, office_count: number,
  *   exposure: Exposure | null, parts: number, parts_here: number, level: number, office_ids: Record<string, number>,
  *   author: string | null, meta: Record<string, string>, audiences: Audience[], private: boolean,
- *   text_is_file: boolean
+ *   text_is_file: boolean, person: Person | null
  * }} Item In a list, `text` and `offices` are cut short.
  * @typedef {Pick<Item, "id" | "kind" | "version" | "level" | "removed">} Seen An item as the user saw it.
  * @typedef {{
@@ -42,7 +43,8 @@ import { Locked, Outage, request } from "./connection.js";
  * }} Listing
  * @typedef {{
  *   to: string[], subject: string, text: string, channel: string | null, urgent: boolean, files: FileEntry[],
- *   bulletin: boolean, replaces: string | null, audiences?: Audience[], recipients?: Record<string, number>
+ *   bulletin: boolean, replaces: string | null, audiences?: Audience[], recipients?: Record<string, number>,
+ *   person?: Person | null
  * }} Letter Its `recipients` say which office each name meant when it was chosen.
  */
 
@@ -60,9 +62,7 @@ export const OFFICE_ONLY = "office only";
  * @param {Parameters<typeof request>[1]} [options]
  */
 async function ask(path, options) {
-  return new Response(await request(path, options)).json().catch((cause) => {
-    throw new Outage("not JSON", { cause });
-  });
+  return parse(await request(path, options));
 }
 
 /** @param {unknown} value */
@@ -73,14 +73,6 @@ function json(value) {
 /** @returns {Promise<Access>} */
 export function access() {
   return ask("token");
-}
-
-/** @param {string} token */
-export async function opensOffice(token) {
-  const answer = await request("token", {}, token).catch((error) => {
-    if (!(error instanceof Locked)) throw error;
-  });
-  return answer !== undefined;
 }
 
 /** @returns {Promise<Report[]>} */
@@ -131,11 +123,13 @@ export function erase(item) {
 
 /**
  * @param {string} id
- * @param {{ letter: Letter, version: Version, based_on: Version | null, sending: boolean }} draft
+ * @param {{ letter: Letter, version: Version, based_on: Version | null }} draft
+ * @returns {Promise<{ isRemoved: boolean }>}
  */
-export function saveDraft(id, draft, keepalive = false) {
+export async function saveDraft(id, draft, keepalive = false) {
   const body = json({ ...draft, recipients: draft.letter.recipients });
-  return request(`mail/${id}`, { method: "PUT", body, keepalive });
+  const answer = await request(`mail/${id}`, { method: "PUT", body, keepalive });
+  return { isRemoved: answer.size > 0 && (await parse(answer)).removed };
 }
 
 /**

@@ -1,7 +1,7 @@
 // The form for writing, and what happens after Send.
 
 /** @import { Access, FileEntry, Item, Letter } from "./api.js" */
-import { markRead, remove } from "./actions.js";
+import { discard, markRead } from "./actions.js";
 import * as api from "./api.js";
 import { persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
@@ -19,9 +19,9 @@ import {
   showChosen,
   typeName,
 } from "./recipients.js";
-import { keepOverReload } from "./reload.js";
 import { current, go, refresh } from "./route.js";
 import { hasFailed } from "./states.js";
+import { keep, storeUnsaved } from "./unsaved.js";
 
 /** @type {Letter} */
 const BLANK = {
@@ -63,12 +63,6 @@ function usableChannel(...wanted) {
   return [...wanted, null, ...(open ?? [])].find((name) => !open || open.includes(name ?? "default")) ?? null;
 }
 
-/** A personal link reads the channel that has its own name, and writes to some that it cannot read. */
-function isPersonal() {
-  const read = access?.read_channels ?? [];
-  return read.includes(access?.name ?? "") && !access?.send_channels?.every((name) => read.includes(name));
-}
-
 function blank() {
   return { ...BLANK, channel: usableChannel() };
 }
@@ -79,7 +73,8 @@ function byteLength(field) {
 }
 
 /** @param {Item} item */
-function letterOf({ offices, office_ids, subject, text, channel, urgent, bulletin, audiences, files, replaces }) {
+function letterOf(item) {
+  const { offices, office_ids, subject, text, channel, urgent, bulletin, audiences, files, replaces, person } = item;
   const entries = files.map(({ id, name, type, bytes }) => ({ id, name, type, bytes }));
   return {
     to: offices,
@@ -92,11 +87,13 @@ function letterOf({ offices, office_ids, subject, text, channel, urgent, bulleti
     audiences,
     files: entries,
     replaces,
+    person,
   };
 }
 
 /** @param {Draft} next */
 function load(next) {
+  [draft.isOpen, next.isOpen] = [false, true];
   [draft, complaint] = [next, null];
   const { letter } = next;
   [subject.value, text.value, channel.value] = [letter.subject, letter.text, letter.channel ?? ""];
@@ -146,6 +143,7 @@ function prefixed(prefix, { subject }) {
 
 /** @param {Item} item */
 export function reply(item) {
+  const [office] = Object.values(item.office_ids);
   write({
     to: item.offices,
     recipients: item.office_ids,
@@ -153,6 +151,7 @@ export function reply(item) {
     text: quotation(item),
     // If this link may not write there, Send is refused. Any other channel would be read by others.
     channel: item.private ? (item.author ?? api.OFFICE_ONLY) : (item.channel ?? usableChannel()),
+    person: item.private && item.author && office !== undefined ? { office, channel: item.author } : null,
   });
 }
 
@@ -186,7 +185,7 @@ export function sendAgain(item, recipients) {
 
 function fetchOffices() {
   persist(api.offices).then(
-    (offices) => setOffices(offices, access?.office ?? "", isPersonal()),
+    (offices) => setOffices(offices, access?.office ?? ""),
     (error) => notify("change", "problem", explain(error)),
   );
 }
@@ -292,10 +291,19 @@ function fileRow({ id, name, bytes }) {
   );
 }
 
+/**
+ * At any other office, the channel of the person who is being answered may be somebody else's.
+ * @param {Letter} letter
+ */
+function reachesNamesake({ person, channel, to, recipients }) {
+  return person?.channel === channel && to.some((name) => recipients?.[name] !== person?.office);
+}
+
 /** @returns {[HTMLElement, string] | undefined} The field that needs attention, and why. */
 function mistake() {
   const { letter, partial, uploads } = draft;
   if (letter.to.length === 0 || hasUnchosenText()) return [to, words.chooseOffice];
+  if (reachesNamesake(letter)) return [to, words.answerIsPrivate];
   if (byteLength(letter.subject) > api.MAX_FIELD_BYTES) return [subject, words.subjectTooLong];
   if (byteLength(letter.text) > api.MAX_TEXT_BYTES) return [text, words.textTooLong];
   if (!letter.text.trim() && !letter.subject.trim() && letter.files.length === 0) return [text, words.writeSomething];
@@ -317,6 +325,7 @@ export function drawForm() {
   const channels = access?.send_channels ?? [];
   redraw(byId("channels", HTMLElement), channels, () => channels.map((name) => el("option", "", name)));
   drawRecipients();
+  storeUnsaved();
   const news = draft.isOvertaken ? words.changedElsewhere : "";
   say(byId("draft-problem", HTMLElement), complaint?.() || (problem ? reason(problem) : news));
   say(byId("channel-note", HTMLElement), letter.channel === api.OFFICE_ONLY ? words.officeOnly : "");
@@ -378,8 +387,8 @@ function submit() {
   go("sent", null, { replace: true });
 }
 
-const draftsLeft = keepOverReload("unfinished", () => unfinishedDrafts().map((each) => each.snapshot()));
-const namesLeft = keepOverReload("half a name", () => (hasUnchosenText() ? [{ id: draft.id, name: to.value }] : []));
+const draftsLeft = keep("unfinished", () => unfinishedDrafts().map((each) => each.snapshot()));
+const namesLeft = keep("half a name", () => (hasUnchosenText() ? [{ id: draft.id, name: to.value }] : []));
 
 /** Takes up what a reload interrupted. */
 export function recoverUnfinished() {
@@ -414,12 +423,8 @@ form.addEventListener("drop", (event) => {
 // The form has no submit button, so that Enter in a field never sends.
 byId("send", HTMLElement).addEventListener("click", submit);
 form.addEventListener("keydown", (event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && submit());
-byId("discard", HTMLElement).addEventListener("click", async () => {
+byId("discard", HTMLElement).addEventListener("click", () => {
   const discarded = draft;
   go("drafts", null, { replace: true });
-  if (discarded.version.count === 0) return;
-  await discarded.save().catch(() => discarded.giveUp());
-  dismiss(`save ${discarded.id}`);
-  if (discarded.saved)
-    remove([{ id: discarded.id, kind: "draft", version: discarded.saved, level: 0, removed: false }]);
+  if (discarded.version.count > 0) discard(discarded);
 });

@@ -1,6 +1,7 @@
 // Requests to the office.
 
-import { currentToken } from "./link.js";
+/** @import { Session } from "./link.js" */
+import { adoptLink, currentLink, dropCredentials, meansOfRenewal, renewLink } from "./link.js";
 
 const SILENCE_MS = 10_000;
 const RETRY_MS = 1000;
@@ -11,6 +12,8 @@ const SLOWEST_BYTES_PER_MS = 8;
 export class Outage extends Error {}
 /** No token, or not one of this office's. */
 export class Locked extends Error {}
+/** The listener does not know the token, and so may not be the office. */
+class Unproven extends Locked {}
 /** The office answered, and did not act. */
 export class Refusal extends Error {
   /** @param {{ error: string, message: string }} answer */
@@ -26,20 +29,15 @@ export class Refusal extends Error {
  * }} Options
  * `busyMs` is how long the office may rightly work before it answers. */
 
-/** The token that the listener has proved that it knows, since the last failed request. */
-let proven = "";
-let lastTried = "";
+/** Whether the listener has proved that it is the office, since the last failed request. */
+let isOfficeProven = false;
 
 /**
  * The part of a token that says which one it is, and opens nothing.
- * @param {string} token From `splitmesh token create`, or else it has none.
+ * @param {string} token From `splitmesh token create`, or a session's credential. Any other has none.
  */
 function nameOf(token) {
   return /^(.+)\./.exec(token)?.[1];
-}
-
-export function wasLinkScoped() {
-  return nameOf(lastTried) !== undefined;
 }
 
 /**
@@ -62,7 +60,7 @@ async function exchange(url, { onBytes, busyMs = 0, ...options }) {
     }
     return { response, body: new Blob(chunks) };
   } catch (cause) {
-    proven = "";
+    isOfficeProven = false;
     throw new Outage("no answer", { cause });
   } finally {
     clearTimeout(timer);
@@ -85,8 +83,8 @@ export function randomId() {
 async function demandProof(token) {
   const name = nameOf(token);
   // The office's own token may hold a dot too, and has no name.
-  if (!(name && (await isProven(token, name))) && !(await isProven(token))) throw new Locked();
-  proven = token;
+  if (!(name && (await isProven(token, name))) && !(await isProven(token))) throw new Unproven();
+  isOfficeProven = true;
 }
 
 /**
@@ -107,14 +105,14 @@ async function isProven(token, name) {
 }
 
 /**
+ * @param {string | undefined} token Or a session's credential.
  * @param {string} path
  * @param {Options} options
  */
-export async function request(path, options = {}, token = currentToken()) {
+async function requestWith(token, path, options) {
   if (!token || /[^!-~]/.test(token)) throw new Locked();
-  lastTried = token;
   // Browsers offer no cryptography over plain HTTP to another machine, where the token is open to the network anyway.
-  if (proven !== token && isSecureContext) await demandProof(token);
+  if (!isOfficeProven && isSecureContext) await demandProof(token);
   const { response, body } = await exchange(`v1/${path}`, {
     ...options,
     headers: { ...options.headers, Authorization: `Bearer ${token}` },
@@ -124,12 +122,59 @@ export async function request(path, options = {}, token = currentToken()) {
   if (answer?.error === "unauthorized") throw new Locked();
   if (typeof answer?.error === "string" && !["busy", "timeout", "outcome_unknown"].includes(answer.error))
     throw new Refusal(answer);
-  proven = "";
+  isOfficeProven = false;
   throw new Outage(`status ${response.status}`);
 }
 
+/** @param {Blob} answer */
+export function parse(answer) {
+  return new Response(answer).json().catch((cause) => {
+    throw new Outage("not JSON", { cause });
+  });
+}
+
 /**
- * Repeats a request that is safe to repeat, until the office answers it.
+ * @param {string | undefined} token
+ * @returns {Promise<Session>}
+ */
+async function sessionFor(token) {
+  return parse(await requestWith(token, "session", { method: "POST" }));
+}
+
+/**
+ * One try, and no more, since whoever gave the token may leave.
+ * @param {string} token
+ */
+export async function signIn(token) {
+  isOfficeProven = false;
+  adoptLink({ ...(await sessionFor(token)), isScoped: nameOf(token) !== undefined });
+}
+
+export async function renewSession() {
+  const means = meansOfRenewal();
+  await sessionFor(means).then(renewLink, (error) => {
+    if (means && error instanceof Locked && !(error instanceof Unproven)) dropCredentials();
+    throw error;
+  });
+}
+
+/**
+ * @param {string} path
+ * @param {Options} options
+ */
+export async function request(path, options = {}) {
+  const attempt = () => requestWith(currentLink()?.credential, path, options);
+  return attempt().catch(async (error) => {
+    if (!(error instanceof Locked)) throw error;
+    // The credential may only have lapsed in an outage.
+    await renewSession();
+    return attempt();
+  });
+}
+
+/**
+ * Repeats a request that is safe to repeat, until the office answers it. While the page is locked, the work stays
+ * unfinished, and so is kept for the link's holder.
  * @template T
  * @param {() => Promise<T>} attempt
  * @returns {Promise<T>}
@@ -139,7 +184,7 @@ export async function persist(attempt) {
     try {
       return await attempt();
     } catch (error) {
-      if (!(error instanceof Outage)) throw error;
+      if (!(error instanceof Outage || error instanceof Locked)) throw error;
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
   }

@@ -10,6 +10,7 @@
  */
 import * as api from "./api.js";
 import { Outage, persist, randomId, Refusal } from "./connection.js";
+import { storeUnsaved } from "./unsaved.js";
 
 const SAVE_WITHIN_MS = 400;
 /** In characters. A browser lets no request of over 64 KiB outlive its page, so a longer letter is saved at once. */
@@ -50,6 +51,8 @@ export class Draft extends EventTarget {
   /** Why the last save or upload was refused. @type {unknown} */
   problem = null;
   sending = false;
+  /** Whether it is in the form. */
+  isOpen = false;
   /** Whether the office has been asked to send it, and could not say yet. */
   isHeldUp = false;
   /** Whether this tab has asked for it to be erased for good. */
@@ -80,7 +83,8 @@ export class Draft extends EventTarget {
     const draft = new Draft(letter, id, saved);
     draft.partial = new Map(partial);
     draft.isErasedHere = isErasedHere;
-    [draft.version, draft.#editor] = [version, version.editor];
+    // The snapshot may be a key behind what its editor saved, so later words go under another editor.
+    draft.version = version;
     if (saved && isSame(saved, version)) draft.version = saved;
     draft.#changed();
     return draft;
@@ -99,6 +103,7 @@ export class Draft extends EventTarget {
 
   giveUp() {
     unfinished.delete(this);
+    storeUnsaved();
   }
 
   get isSaved() {
@@ -146,14 +151,16 @@ export class Draft extends EventTarget {
     const isUntouched = this.version.count === 0;
     if ((this.isSaved || isUntouched) && this.uploads.size === 0 && !this.sending) unfinished.delete(this);
     else unfinished.add(this);
+    storeUnsaved();
     this.dispatchEvent(new Event("change"));
   }
 
   /** One try, which may outlive the page. */
   async put(keepalive = false) {
-    const { letter, version, sending } = this;
-    await api.saveDraft(this.id, { letter, version, based_on: this.saved, sending }, keepalive);
+    const { letter, version } = this;
+    const answer = await api.saveDraft(this.id, { letter, version, based_on: this.saved }, keepalive);
     this.saved = version;
+    return answer;
   }
 
   /** Settles once the office has every word, or has refused them. */
@@ -168,8 +175,10 @@ export class Draft extends EventTarget {
   async #saveAll() {
     while (!this.isSaved) {
       try {
-        await persist(() => this.put());
+        const { isRemoved } = await persist(() => this.put());
         this.problem = null;
+        // The removal stands, and must not take the words of someone who is still writing.
+        if (isRemoved && this.isOpen) this.#fork();
       } catch (error) {
         if (!isConflict(error)) throw (this.problem = error);
         this.#fork();

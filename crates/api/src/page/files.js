@@ -5,7 +5,7 @@ import { CHUNK_BYTES } from "./api.js";
 import { persist, request } from "./connection.js";
 import { el, progressBar } from "./dom.js";
 import { plainName, words } from "./language.js";
-import { isLinkChanging } from "./link.js";
+import { isLinkEnding } from "./link.js";
 import { announce, dismiss, explain, notify } from "./notices.js";
 
 /** Chromium holds only so much in blobs, so a larger file goes straight to disk. Firefox puts blobs on disk itself. */
@@ -129,6 +129,6 @@ export async function saveFile(file) {
     if (sink && (await fetchInto(file, sink))) announce(words.wasSaved(fileName(file)));
   } else {
     const content = await fetchFile(file);
-    if (content && !isLinkChanging()) saveAs(content, fileName(file));
+    if (content && !isLinkEnding()) saveAs(content, fileName(file));
   }
 }

@@ -1,101 +1,124 @@
 // Whose tab this is. A document has one link for life, so nothing that it holds, nor the browser's record of what was
 // typed into it, can reach the next person. Another link gets a new document.
+//
+// The token is never stored. A credential stands for it, which lapses soon and serves only over a reload.
 
-const OFFERED = "offered token";
-const OFFERED_AT = "offered at";
-/** After this long, whoever opened a link may have given up and left. */
-const OFFER_LIFE_MS = 10_000;
-/** Stands for an offered token that the tab has dropped. It opens nothing. */
-export const NO_TOKEN = "";
+/** @typedef {{ credential: string, renewal: string, writer: string, key: string }} Session */
+/** @typedef {Partial<Session> & Pick<Session, "credential" | "writer"> & { isScoped: boolean, isWithdrawn?: boolean }} Link */
 
-let token = sessionStorage.getItem("token");
+const STORED = "session";
+/** The life that the office gives a stored credential. */
+const LAPSE_MS = 5 * 60_000;
 
-export function currentToken() {
-  return token;
+/** Tells this browser's other tabs of a sign-out. */
+const tabs = new BroadcastChannel("sign out");
+let lastRan = Date.now();
+/** Whoever had this link has left. The tab only finishes her work. */
+let isEnding = false;
+/** A page that is being left still runs, and a reload would then stop whatever is to replace it. */
+let isLeaving = false;
+let link = storedLink();
+
+/**
+ * After Back, a typed address or the reopening of a closed tab, anybody may be at the screen.
+ * @returns {Link | null}
+ */
+function storedLink() {
+  const [load] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  // Only the older of these two is in every browser. Only the newer knows a reload of the browser's error page.
+  const kinds = [load?.type, window.navigation?.activation?.navigationType];
+  const wasDiscarded = "wasDiscarded" in document && document.wasDiscarded;
+  const isReload = kinds.includes("reload") || kinds.includes("replace") || wasDiscarded;
+  const stored = JSON.parse(sessionStorage.getItem(STORED) ?? "null");
+  if (stored && isReload) return stored;
+  sessionStorage.removeItem(STORED);
+  return null;
 }
 
-/** That of a link which has been opened in this tab, and has not been tried or taken up yet. */
-export function offeredToken() {
-  return sessionStorage.getItem(OFFERED);
+/** @param {Link} next */
+function store({ credential, writer, isScoped }) {
+  sessionStorage.setItem(STORED, JSON.stringify({ credential, writer, isScoped }));
 }
 
-/** A link that has a tab of its own waits as long as the office takes. */
-export function hasOfferLapsed() {
-  const age = Math.abs(Date.now() - Number(sessionStorage.getItem(OFFERED_AT)));
-  return token !== null && age > OFFER_LIFE_MS;
+export function currentLink() {
+  return link;
 }
 
-export function hasLinkEnded() {
-  return token !== sessionStorage.getItem("token");
+/** A page that has not run for long, as in a closed laptop, has only what the office would take from a stored one. */
+export function meansOfRenewal() {
+  if (link && Math.abs(Date.now() - lastRan) > LAPSE_MS) delete link.renewal;
+  lastRan = Date.now();
+  return link?.renewal ?? link?.credential;
+}
+
+/** @param {Session} session */
+export function renewLink(session) {
+  if (!link?.credential) return;
+  link = { ...link, ...session };
+  if (!isEnding) store(link);
+}
+
+/** Once the office has refused them, the mail must not come back unasked, as it would when a suspension ends. */
+export function dropCredentials() {
+  if (!link?.credential) return;
+  link = { writer: link.writer, isScoped: link.isScoped, credential: "", isWithdrawn: link.renewal !== undefined };
+  if (!isEnding) sessionStorage.removeItem(STORED);
+}
+
+/** Whether a token with some of the rights has stopped working. A link with no renewal may only have lapsed. */
+export function isScopedLinkWithdrawn() {
+  return Boolean(link?.isScoped && (link.renewal || link.isWithdrawn));
+}
+
+/** @param {Link} next */
+export function adoptLink(next) {
+  store(next);
+  if (!link) return void ([link, lastRan] = [next, Date.now()]);
+  reload();
+}
+
+/** Hides the mail, and leaves nothing that a reload could open it with. */
+export function endLink() {
+  if (!link || isEnding) return;
+  isEnding = true;
+  sessionStorage.removeItem(STORED);
+  veil();
+}
+
+export function signOut() {
+  tabs.postMessage(link?.writer);
+  endLink();
 }
 
 /** Whether someone other than this link's holder may be at the screen. */
-export function isLinkChanging() {
-  return offeredToken() !== null || hasLinkEnded();
+export function isLinkEnding() {
+  return isEnding;
 }
 
-/** Tells this link's entries in the tab's history from those of earlier links. */
-export function linkNumber() {
-  return Number(sessionStorage.getItem("link number"));
+export function reload() {
+  if (isLeaving) return;
+  isEnding = isLeaving = true;
+  location.reload();
 }
 
-function guardScreen() {
-  document.body.classList.toggle("veiled", isLinkChanging());
-  if (isLinkChanging()) document.querySelector("dialog")?.close();
-  if (hasLinkEnded()) location.reload();
+function veil() {
+  document.body.classList.add("veiled");
+  document.title = "splitmesh";
+  document.querySelector("dialog")?.close();
 }
 
-/** @param {string} offered */
-export function offerToken(offered) {
-  if (offered === sessionStorage.getItem("token")) sessionStorage.removeItem(OFFERED);
-  else sessionStorage.setItem(OFFERED, offered);
-  sessionStorage.setItem(OFFERED_AT, `${Date.now()}`);
-}
-
-/**
- * A link from before version 0.7 has its token in the address.
- * @param {string} address
- */
-export function tokenIn(address) {
-  const escaped = /^[^#]*#token=(.+)/.exec(address)?.[1];
-  return escaped?.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16)));
-}
-
-/** Moves a token out of the address bar, to be tried. */
-export function takeTokenFromLink() {
-  const offered = tokenIn(location.hash);
-  if (offered) {
-    offerToken(offered);
-    history.replaceState(null, "", location.pathname);
-  }
-  guardScreen();
-}
-
-export function refuseOfferedToken() {
-  sessionStorage.removeItem(OFFERED);
-  guardScreen();
-}
-
-/** The last link's mail stays hidden. */
-export function dropOfferedToken() {
-  sessionStorage.setItem(OFFERED, NO_TOKEN);
-}
-
-/** @param {string} offered */
-export function adoptToken(offered) {
-  const number = linkNumber() + 1;
-  sessionStorage.clear();
-  sessionStorage.setItem("token", offered);
-  sessionStorage.setItem("link number", `${number}`);
-  token ||= offered;
-  guardScreen();
-}
+tabs.addEventListener("message", ({ data }) => data === link?.writer && endLink());
 
 // The browser may keep this document for Back, and paint it again before any script runs.
-addEventListener("pagehide", () => document.body.classList.add("veiled"));
-addEventListener("pageshow", guardScreen);
+addEventListener("pagehide", () => {
+  isEnding = isLeaving = true;
+  veil();
+});
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  sessionStorage.removeItem(STORED);
+  location.reload();
+});
 
-// A closed tab that is opened again gets its storage back. Such a load looks like Back, and so does an idle tab's waking.
-const [load] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
-if (token && load?.type === "back_forward" && !("wasDiscarded" in document && document.wasDiscarded))
-  dropOfferedToken();
+// A tab that is reloaded after the upgrade from 0.7 still has these.
+for (const key of ["token", "offered token", "unfinished"]) sessionStorage.removeItem(key);

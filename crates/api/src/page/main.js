@@ -4,7 +4,7 @@
 import { awaitsAnswer, markRead, recoverUnanswered } from "./actions.js";
 import * as api from "./api.js";
 import { checkDraft, closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
-import { Locked, Refusal, wasLinkScoped } from "./connection.js";
+import { Locked, Outage, Refusal, renewSession, signIn } from "./connection.js";
 import { byId, say } from "./dom.js";
 import { unfinishedDrafts } from "./draft.js";
 import { isFetching } from "./files.js";
@@ -15,15 +15,15 @@ import * as list from "./list.js";
 import { dismiss, dismissAll, DONE, explain, notify } from "./notices.js";
 import { showItem } from "./reader.js";
 import { setOffices } from "./recipients.js";
-import { current, go, on, refresh } from "./route.js";
+import { adoptEntry, current, go, isOwnEntry, on, refresh } from "./route.js";
+import { openUnsaved, storeUnsaved } from "./unsaved.js";
 
 /** After an action the page looks again soon, and then less and less often. */
 const FIRST_REFRESH_MS = 250;
 const REFRESH_MS = 2000;
 /** For a hidden tab, which still counts new mail in its title, and for the fleet, which is large. */
 const SLOW_REFRESH_MS = 15_000;
-/** Enough for a draft's last words to be saved. */
-const HANDOVER_MS = 2000;
+const RENEWAL_MS = 15_000;
 
 const language = byId("language", HTMLSelectElement);
 const readiness = byId("readiness", HTMLElement);
@@ -83,14 +83,22 @@ function showReadiness(label, tone, detail) {
   say(banner, detail);
 }
 
+/** @param {string | null} name */
+function showHolder(name) {
+  byId("account", HTMLElement).hidden = false;
+  say(byId("holder", HTMLElement), name === null ? words.officeLink : words.linkOf(name));
+}
+
 /**
  * @param {Access} access
  * @param {Omit<Listing, "items" | "older" | "indexing">} listing
  */
 function showOffice(
-  { office, can_send, why_not },
+  { office, name, can_send, why_not },
   { unread, unread_urgent, drafts, failed, revoked, disk_full, budget_spent },
 ) {
+  if (link.isLinkEnding()) return;
+  showHolder(name);
   document.title = `${unread ? `(${count(unread)}) ` : ""}${office} · splitmesh`;
   say(byId("office", HTMLElement), office);
   say(byId("unread-count", HTMLElement), unread ? count(unread) : "");
@@ -106,7 +114,7 @@ function showOffice(
 
 /** Whoever had a link to some of the mail must not be sent to ask for the one to all of it. */
 function showLocked() {
-  document.body.dataset.screen = wasLinkScoped() ? "withdrawn" : "locked";
+  document.body.dataset.screen = link.isScopedLinkWithdrawn() ? "withdrawn" : "locked";
 }
 
 /** Takes all of the office's mail out of the document. */
@@ -115,11 +123,12 @@ function clear() {
   showLocked();
   document.title = "splitmesh";
   say(byId("office", HTMLElement), "splitmesh");
-  for (const id of ["unread-count", "urgent-count", "draft-count", "failed-count"]) say(byId(id, HTMLElement), "");
+  for (const id of ["holder", "unread-count", "urgent-count", "draft-count", "failed-count"])
+    say(byId(id, HTMLElement), "");
   showReadiness("", "", "");
   showItem("");
   closeForm();
-  setOffices([], "", false);
+  setOffices([], "");
   showFleet([]);
   dismissAll();
   list.openFolder("inbox");
@@ -144,53 +153,33 @@ async function fetchFleet() {
   }
 }
 
-function recover() {
-  recoverUnfinished();
-  recoverUnanswered();
-}
-
-function isFinishing() {
-  return awaitsAnswer() || unfinishedDrafts().some(({ isBusy }) => isBusy);
-}
-
-function lockOnceFinished() {
-  recover();
-  if (isFinishing()) showReadiness("", "", words.finishingLastLink);
-  else link.adoptToken(link.NO_TOKEN);
-}
-
-/**
- * A wrong link does not replace a good one. Nor does a good one until the office has what was done under the last,
- * and it waits only a moment for that or for an answer, since its holder may leave.
- * @param {string} offered
- */
-async function tryLink(offered) {
-  const isGood = await api.opensOffice(offered);
-  if (offered !== link.offeredToken()) return;
-  if (!isGood) {
-    link.refuseOfferedToken();
-    return notify("link", "problem", words.wrongLink);
+/** The next person gets a new document, once the office has taken or refused what was done in this one. */
+async function handOver() {
+  if (awaitsAnswer() || unfinishedDrafts().some(({ isBusy }) => isBusy)) {
+    showReadiness("", "", words.finishingLastLink);
+    const isLocked = await renewSession().catch((error) => error instanceof Locked);
+    if (!isLocked) return;
   }
-  dismiss("link");
-  recover();
-  if (isFinishing()) await new Promise((resolve) => setTimeout(resolve, HANDOVER_MS));
-  if (offered !== link.offeredToken()) return;
-  if (isFinishing() || link.hasOfferLapsed()) link.dropOfferedToken();
-  else link.adoptToken(offered);
+  await storeUnsaved();
+  link.reload();
 }
 
 /** @returns {Promise<boolean>} Whether the office has more to show at once. */
 async function update() {
-  const [ticket, offered] = [latest, link.offeredToken()];
-  if (offered) await tryLink(offered);
-  if (link.offeredToken() === link.NO_TOKEN) lockOnceFinished();
-  if (link.isLinkChanging()) return false;
+  const ticket = latest;
+  if (link.isLinkEnding()) return handOver().then(() => false);
   if (!access) {
+    await renewSession();
+    await openUnsaved();
     const rights = await api.access();
     seesFleet = await fetchFleet();
+    if (access || link.isLinkEnding()) return false;
     setAccess((access = rights));
-    recover();
-    showRoute();
+    showHolder(rights.name);
+    recoverUnfinished();
+    recoverUnanswered();
+    // With a view's name in it, the page's plain address is another, and entering that is no reload.
+    go(current().view, current().id, { replace: true });
     return false;
   }
   const { view, id } = current();
@@ -243,12 +232,6 @@ async function keepFresh(pause = FIRST_REFRESH_MS) {
   timer = setTimeout(keepFresh, hasMore ? 0 : isSlow ? SLOW_REFRESH_MS : pause, Math.min(2 * pause, REFRESH_MS));
 }
 
-function followAddress() {
-  link.takeTokenFromLink();
-  showRoute();
-  refresh();
-}
-
 for (const tab of tabs) {
   tab.addEventListener("click", (event) => {
     event.preventDefault();
@@ -259,13 +242,20 @@ for (const tab of tabs) {
   });
 }
 // A browser keeps every address that it has opened, but nothing that is typed as a password.
-byId("unlock", HTMLFormElement).addEventListener("submit", (event) => {
+byId("unlock", HTMLFormElement).addEventListener("submit", async (event) => {
   event.preventDefault();
   const field = byId("token", HTMLInputElement);
-  const pasted = field.value.trim();
-  if (pasted) link.offerToken(link.tokenIn(pasted) ?? pasted);
+  const token = field.value.trim();
   field.value = "";
-  followAddress();
+  dismiss("link");
+  await signIn(token).then(refresh, (error) => {
+    const problem = error instanceof Outage ? words.linkNotTried : explain(error);
+    notify("link", "problem", error instanceof Locked ? words.wrongLink : problem);
+  });
+});
+byId("sign-out", HTMLElement).addEventListener("click", () => {
+  link.signOut();
+  refresh();
 });
 byId("write", HTMLElement).addEventListener("click", () => write());
 language.addEventListener("change", () => {
@@ -280,10 +270,19 @@ on("route", showRoute);
 on("stale", () => keepFresh());
 addEventListener("beforeunload", (event) => {
   const wouldLose = awaitsAnswer() || unfinishedDrafts().length > 0 || isFetching();
-  if (wouldLose && !link.hasLinkEnded()) event.preventDefault();
+  if (wouldLose && !link.isLinkEnding()) event.preventDefault();
 });
-addEventListener("popstate", followAddress);
+addEventListener("popstate", () => {
+  if (!isOwnEntry()) {
+    link.endLink();
+    adoptEntry();
+  }
+  showRoute();
+  refresh();
+});
 document.addEventListener("visibilitychange", refresh);
+// The next refresh says what is wrong, if this fails.
+setInterval(() => renewSession().catch(() => {}), RENEWAL_MS);
 applyLanguage();
 language.value = document.documentElement.lang;
-followAddress();
+refresh();

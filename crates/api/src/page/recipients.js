@@ -25,15 +25,15 @@ let isOpen = false;
 let onChange = () => {};
 
 /**
+ * The office itself is offered too, for writing to a colleague.
  * @param {Office[]} all
  * @param {string} ownName
- * @param {boolean} withOwn For writing to a colleague.
  */
-export function setOffices(all, ownName, withOwn) {
+export function setOffices(all, ownName) {
   const order = new Intl.Collator(undefined, { numeric: true });
   const live = all.filter(({ revoked }) => !revoked).sort((a, b) => order.compare(a.name, b.name));
   const others = live.filter(({ name }) => name !== ownName);
-  [offices, audiences] = [(withOwn ? live : others).map(optionFor), audiencesAmong(others)];
+  [offices, audiences] = [live.map(optionFor), audiencesAmong(others)];
   drawRecipients();
 }
 
@@ -197,6 +197,8 @@ function optionRow(option, place) {
 function note() {
   const hidden = matching(offices).length - MOST_OFFICES;
   if (!isOpen) return "";
+  // Once it has come, the list has at least this office.
+  if (offices.length === 0) return words.noListOfOffices;
   if (hidden > 0) return words.moreOffices(count(hidden));
   return hasUnchosenText() && shownOptions().length === 0 ? words.noSuchOffice : "";
 }

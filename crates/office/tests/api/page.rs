@@ -148,3 +148,37 @@ fn a_letter_that_is_under_way_is_neither_removed_nor_erased() {
     office.page_call("POST", &format!("{path}/cancel"), &Value::Null);
     assert_eq!(remove(), json!([]));
 }
+
+#[test]
+fn a_search_finds_a_word_however_it_is_spelt() {
+    let network = Network::start(SAFE_FLEET);
+    let office = network.office(0);
+    let pairs = [
+        ("Straße", "strasse"),
+        ("gross", "groß"),
+        ("cœur", "coeur"),
+        ("Łódź", "lodz"),
+        ("ΟΔΟΣ", "οδος"),
+        ("๒๕๐", "250"),
+        ("hand over", "hand-over"),
+        ("รถ\u{200b}บรรทุก", "รถบรรทุก"),
+        ("water tank", "water\u{200b}tank"),
+        ("\u{6a9}تاب", "\u{643}تاب"),
+    ];
+    let sent = pairs.map(|(text, _)| office.send("office-0", text.as_bytes()));
+    office.await_inbox(pairs.len());
+    for ((_, search), id) in pairs.into_iter().zip(sent) {
+        let escaped = String::from_iter(search.bytes().map(|byte| format!("%{byte:02x}")));
+        assert_eq!(ids(&folder(&office, &format!("inbox&search={escaped}"))), [id], "{search}");
+    }
+}
+
+#[test]
+fn a_late_save_leaves_a_removed_draft_removed() {
+    let office = Network::start(0).office(0);
+    let seen = json!({ID: {"draft": save_as(&office, 1, json!([]))}});
+    office.page_call("PATCH", "/v1/mail", &json!({"ids": [ID], "seen": seen, "removed": true}));
+    let late = save_as(&office, 2, json!([]));
+    assert!(folder(&office, "drafts").is_empty());
+    assert_eq!(folder(&office, "removed")[0]["version"], late);
+}

@@ -34,6 +34,10 @@ export default {
   unlock: "Desbloquear",
   withdrawnText: "Este token fue retirado, o es de otra oficina. Pida uno nuevo a quien se lo dio.",
   wrongLink: "Ese token es antiguo o es de otra oficina. No se ha usado.",
+  linkNotTried: "La oficina no responde, así que ese token no se ha usado. Péguelo de nuevo en un momento.",
+  signOut: "Cerrar sesión",
+  officeLink: "Enlace propio de la oficina",
+  linkOf: (name) => `Sesión de ${name}`,
   finishingLastLink:
     "Esta pestaña está terminando lo que se empezó con el token anterior. Abra la página en una pestaña nueva.",
   leaveOpen: "Deje abierta esta página.",
@@ -63,7 +67,7 @@ export default {
   fileCount: (n) => `Archivos: ${n}`,
   urgent: "Urgente",
   failedForSome: "Falló para algunas oficinas",
-  incomplete: "Aún incompleto",
+  incomplete: "Faltan algunas partes",
 
   message: "Mensaje abierto",
   nothingOpen: "Elija un mensaje para leerlo.",
@@ -83,6 +87,7 @@ export default {
   cancel: "Cancelar el envío",
   dismissFailure: "Descartar el aviso",
   wasRemoved: "Eliminado. Puede restaurarlo durante una hora.",
+  removing: "Aún no se ha eliminado.",
   restoring: "Aún no se ha restaurado.",
   cancelling: "Aún no se ha cancelado.",
   wasRestored: "Restaurado.",
@@ -120,6 +125,7 @@ export default {
 
   toHint: "Nombre o lugar de una oficina",
   matchingOffices: "Oficinas que coinciden",
+  noListOfOffices: "Aún no se ha podido obtener la lista de oficinas. La página sigue intentándolo.",
   noSuchOffice: "Ninguna oficina se llama así.",
   moreOffices: (n) => `Hay ${n} más: escriba más letras del nombre.`,
   leaveOut: (name) => `Quitar ${name}`,
@@ -137,6 +143,8 @@ export default {
   notSavedYet: "Aún sin guardar",
   wrote: (name, date) => `El ${date}, ${name} escribió:`,
   chooseOffice: "Elija cada oficina en la lista que hay bajo «Para».",
+  answerIsPrivate:
+    "Esto responde a un mensaje privado, y en otra oficina su canal puede ser el de otra persona. Quite las demás oficinas, o reenvíeles el mensaje.",
   writeSomething: "Escriba un mensaje o adjunte un archivo.",
   subjectTooLong: "El asunto es demasiado largo. Acórtelo.",
   textTooLong: "El texto es demasiado largo. Adjúntelo como archivo.",
@@ -180,7 +188,7 @@ export default {
     sending: ["En camino", "Ahora está cruzando los repetidores."],
     held: ["En el buzón", "El buzón de la otra oficina lo guarda hasta que ella se conecte."],
     overdue: ["Aún no se sabe", "Puede que haya llegado. Se sabrá cuando responda la otra oficina."],
-    delivered: ["Entregado", "Está en la bandeja de entrada de la otra oficina."],
+    delivered: ["En su oficina", "Está en la bandeja de entrada de la otra oficina."],
     collected: ["Recogido", "La otra oficina lo ha sacado de su bandeja de entrada."],
     rejected: ["Rechazado", "Llegó, pero la otra oficina no lo aceptó."],
     lost: ["Perdido por el destinatario", "Llegó, pero la otra oficina lo perdió después, quizá sin leerlo."],

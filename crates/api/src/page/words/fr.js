@@ -35,6 +35,10 @@ export default {
   withdrawnText:
     "Ce jeton a été retiré, ou appartient à un autre bureau. Demandez-en un nouveau à la personne qui vous l’a donné.",
   wrongLink: "Ce jeton est ancien ou destiné à un autre bureau. Il n’a pas été utilisé.",
+  linkNotTried: "Le bureau ne répond pas, ce jeton n’a donc pas été utilisé. Collez-le de nouveau dans un instant.",
+  signOut: "Se déconnecter",
+  officeLink: "Lien propre au bureau",
+  linkOf: (name) => `Session de ${name}`,
   finishingLastLink:
     "Cet onglet termine ce qui a été commencé avec le jeton précédent. Ouvrez la page dans un nouvel onglet.",
   leaveOpen: "Laissez cette page ouverte.",
@@ -64,7 +68,7 @@ export default {
   fileCount: (n) => `Fichiers : ${n}`,
   urgent: "Urgent",
   failedForSome: "Échec pour certains bureaux",
-  incomplete: "Encore incomplet",
+  incomplete: "Certaines parties manquent",
 
   message: "Message ouvert",
   nothingOpen: "Choisissez un message pour le lire.",
@@ -84,6 +88,7 @@ export default {
   cancel: "Annuler l’envoi",
   dismissFailure: "Ignorer l’alerte",
   wasRemoved: "Supprimé. Vous pouvez le restaurer pendant une heure.",
+  removing: "Pas encore supprimé.",
   restoring: "Pas encore restauré.",
   cancelling: "Pas encore annulé.",
   wasRestored: "Restauré.",
@@ -121,6 +126,7 @@ export default {
 
   toHint: "Nom ou lieu d’un bureau",
   matchingOffices: "Bureaux correspondants",
+  noListOfOffices: "La liste des bureaux n’a pas encore pu être obtenue. La page continue d’essayer.",
   noSuchOffice: "Aucun bureau ne porte ce nom.",
   moreOffices: (n) => `Encore ${n} : précisez le nom.`,
   leaveOut: (name) => `Retirer ${name}`,
@@ -138,6 +144,8 @@ export default {
   notSavedYet: "Pas encore enregistré",
   wrote: (name, date) => `Le ${date}, ${name} a écrit :`,
   chooseOffice: "Choisissez chaque bureau dans la liste sous « À ».",
+  answerIsPrivate:
+    "Ceci répond à un message privé, et dans un autre bureau son canal peut être celui d’une autre personne. Retirez les autres bureaux, ou transférez-leur le message.",
   writeSomething: "Écrivez un message ou joignez un fichier.",
   subjectTooLong: "L’objet est trop long. Raccourcissez-le.",
   textTooLong: "Le texte est trop long. Joignez-le plutôt comme fichier.",
@@ -185,7 +193,7 @@ export default {
     sending: ["En route", "Il traverse les relais en ce moment."],
     held: ["En boîte postale", "La boîte postale de l’autre bureau le garde jusqu’à ce que celui-ci soit en ligne."],
     overdue: ["Encore incertain", "Il est peut-être arrivé. Vous le saurez quand l’autre bureau répondra."],
-    delivered: ["Remis", "Il est dans la boîte de réception de l’autre bureau."],
+    delivered: ["Arrivé à leur bureau", "Il est dans la boîte de réception de l’autre bureau."],
     collected: ["Relevé", "L’autre bureau l’a retiré de sa boîte de réception."],
     rejected: ["Refusé", "Il est arrivé, mais l’autre bureau ne l’a pas accepté."],
     lost: ["Perdu par le destinataire", "Il est arrivé, mais l’autre bureau l’a perdu depuis, peut-être sans le lire."],

@@ -1,0 +1,49 @@
+# The browser stores no token
+
+## The problem
+
+The page kept its token in `sessionStorage`, which browsers write to disk. Nobody could sign out, and the header did not say whose link was in
+use. So whoever typed the page's address in that tab was in the last person's mail, and Back showed it in two more ways. Words that a full disk had refused were
+stored in the clear, and so had to be dropped whenever the reader was in doubt. An independent tester (a model) found each.
+
+## The credential
+
+| option | verdict |
+| --- | --- |
+| The token in memory only | Not built. Each reload would ask for it. |
+| A table of sessions | Not built. Signing out would end every copy, but each tab would write to the members' log four times a minute. |
+| A span of the office's running time | Not built. It bears any outage, but a credential would still work the morning after a shutdown. |
+| The page signs its own, with a key in memory | Not built. It needs the browser's clock, and its cryptography, which plain HTTP lacks. |
+| **A MAC over a span of time and the token's owner** | Kept. The page renews it every 15 s. |
+
+Five minutes alone would lock an open page in any longer outage. So the page also holds a renewal of a week, in memory, and drops that when it finds
+that it has not run for five minutes. My first version signed out at that point. But a page cannot tell a sleep from a corrected clock, and two
+tests move the browser's clock. Now the office judges the stored credential, by its own.
+
+The MAC's key needs the file `token` as well as the token's digest. With the digest alone, a backup would open the live office. The price is that
+members whose `token` files differ refuse each other's sessions. A member that passes a request on has judged its span, so clocks need not agree.
+
+## Who is at the screen
+
+Only a reload takes up the stored credential. I guessed that the navigation's `type` tells one. In Chromium a reload of the error page, which is
+what a reload during a restart ends on, has the type `navigate`. The key of the history's entry changes then too. `navigation.activation` says
+`replace` for it and `push` for a typed address, in both browsers. Entering the address that is shown is also `replace`, so the page always
+puts a view's name in its own.
+
+A document still has [one link for life](one-link-for-each-document.md). With `#token=` gone, a link is never offered to a tab that has one, and
+the offer, its two timers and the numbering of links are deleted.
+
+## Unsaved words
+
+They are encrypted with AES-GCM, under a key that the office derives for the token. The browser's cryptography is asynchronous and a page that
+is left has no time for it, so each change is stored at once. A key stream made ahead would work at the last moment, but has no integrity. The copy can be one
+key behind, so a revived draft goes on under a new editor, and the worst case is two drafts. A locked page keeps retrying, so that an Undo stays unfinished, and
+is stored for its holder.
+
+A save used to clear a draft's removal, so a late one revived it. It now leaves the mark, and says so in its answer. Refusing it would have made the
+tab fork, which revives the draft under another id. Only a tab whose form still shows the draft forks.
+
+## What is left
+
+- A copy of the credential that is taken within its five minutes can be renewed until the token is revoked. Signing out does not end it.
+- Over plain HTTP to another machine nothing unsaved outlives a reload.

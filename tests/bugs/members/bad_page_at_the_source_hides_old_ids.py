@@ -7,30 +7,26 @@ member is added. Within 75 s every member must know those messages.
 --control: no bit flips.
 """
 
-import struct
 import time
 from collections import Counter
-from pathlib import Path
 
-from rig.disks import library
 from rig.group import Group
 from rig.replicas import flip_page, number
+from rig.uptime import ahead
 from rig.verdict import CONTROL, need, run, say, until, within
 
 
 def test():
     net = Group(members=1)
     hub, field = net.offices
-    slept = Path("slept").resolve()
-    slept.write_bytes(bytes(8))
+    flag = net.home / "ahead"
     hub.stop()
-    hub.start(LD_PRELOAD=library("slept.c"), SLEPT=str(slept))
+    hub.start(**ahead(flag, 48))
     net.ready()
     old = hub.batch(field, [({"Idempotency-Key": f"old{n}"}, b"x") for n in range(300)])
     need(len(field.take(300, 120)) == 300, "not delivered")
     hub.await_collected(old)
-    with slept.open("r+b") as file:
-        file.write(struct.pack("q", 2 * 86400))
+    flag.touch()
     hub.insist(field, b"recent")
     until(lambda: hub.get("/v1/messages?key=old299").get("messages") == [], 60, "its keys do not expire")
     hub.restart()

@@ -5,11 +5,10 @@ history. Each must serve before it has that mail, answer nothing wrongly meanwhi
 """
 
 import os
-import struct
-from pathlib import Path
 
-from rig.disks import library, root_page, zero_database
+from rig.disks import root_page, zero_database
 from rig.group import Group
+from rig.uptime import ahead
 from rig.verdict import CONTROL, need, run, until
 
 FETCHES, HAS_ALL = "copies the older history meanwhile", "now has all of the history"
@@ -18,16 +17,14 @@ FETCHES, HAS_ALL = "copies the older history meanwhile", "now has all of the his
 def test():
     net = Group(members=1)
     first, field = net.offices
-    slept = Path("slept").resolve()
-    slept.write_bytes(bytes(8))
+    flag = net.home / "ahead"
     first.stop()
-    first.start(LD_PRELOAD=library("slept.c"), SLEPT=str(slept))
+    first.start(**ahead(flag, 48))
     net.ready()
     old = first.batch(field, [({"Idempotency-Key": f"old{n}"}, b"x") for n in range(700)])
     need(len(field.take(700, 120)) == 700, "not delivered")
     first.await_collected(old)
-    with slept.open("r+b") as file:
-        file.write(struct.pack("q", 2 * 86400))
+    flag.touch()
     recent = first.insist(field, b"recent")
     until(lambda: first.get("/v1/messages?key=old699").get("messages") == [], 60, "its keys do not expire")
     first.restart()

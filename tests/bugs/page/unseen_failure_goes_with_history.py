@@ -23,8 +23,7 @@ def test():
     until(lambda: laptop.get("/v1/mail?folder=sent")["failed"] == 1, 60, "no warning")
 
     for days in range(10, 101, 10):
-        net.go_on(10 * DAY)
-        net.add_monotonic(laptop, 10 * DAY)
+        net.run_on(laptop, 10 * DAY)
         serve(net, laptop, 5)
         need(days > 80 or laptop.get(f"/v1/mail/{id}").get("failed"), f"the warning is gone after {days} days")
     need(serve_until(net, laptop, lambda: not laptop.message(message)), "the history still has it")

@@ -1,12 +1,10 @@
 """Members that serve without the old history."""
 
 import shutil
-import struct
-from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
-from .disks import library
 from .group import Group
+from .uptime import ahead
 from .verdict import CONTROL, need, say, until, within
 
 
@@ -16,17 +14,15 @@ def two_lack_history(send_oldest=lambda *_: None):
     """
     net = Group(members=1)
     first, field = net.offices
-    slept = Path("slept").resolve()
-    slept.write_bytes(bytes(8))
+    flag = net.home / "ahead"
     first.stop()
-    first.start(LD_PRELOAD=library("slept.c"), SLEPT=str(slept))
+    first.start(**ahead(flag, 48))
     net.ready()
     send_oldest(first, field)
     old = first.batch(field, [({"Idempotency-Key": f"old{n}"}, b"x") for n in range(300)])
     need(len(field.take(300, 120)) == 300, "not delivered")
     first.await_collected(old)
-    with slept.open("r+b") as file:
-        file.write(struct.pack("q", 2 * 86400))
+    flag.touch()
     first.insist(field, b"recent")
     until(lambda: first.get("/v1/messages?key=old299").get("messages") == [], 60, "its keys do not expire")
     first.restart()

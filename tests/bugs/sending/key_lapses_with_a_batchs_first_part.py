@@ -1,4 +1,4 @@
-"""A batch's first message is collected, and its second stays in the inbox. The sender sleeps for 27 hours.
+"""A batch's first message is collected, and its second stays in the inbox. The sender runs for 27 hours.
 
 --control: for 20.
 """
@@ -16,7 +16,7 @@ def test():
     laptop.await_state(last["id"], "delivered")
     hq.collect(first["id"])
     laptop.await_state(first["id"], "collected")
-    net.go_on((20 if CONTROL else 27) * HOUR)
+    net.run_on(laptop, (20 if CONTROL else 27) * HOUR)
     laptop.ready()
     laptop.insist(hq, b"other mail")
     if not laptop.json("GET", "/v1/messages?key=k")["messages"]:

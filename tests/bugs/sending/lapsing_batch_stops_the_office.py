@@ -19,7 +19,7 @@ def test():
     key = {} if CONTROL else {"Idempotency_Key": "k"}
     last = laptop.json("POST", f"/v1/batch?to={hq}", form, Content_Type=kind, **key)["messages"][-1]["id"]
     until(lambda: not hq.drain() and laptop.state(last) == "collected", 240, "the batch was not collected")
-    net.go_on(27 * HOUR)
+    net.run_on(laptop, 27 * HOUR)
     laptop.ready()
     end, accepted = time.monotonic() + PATIENCE_S, 0
     while accepted < NOTES and time.monotonic() < end:

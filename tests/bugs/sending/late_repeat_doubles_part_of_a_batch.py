@@ -1,8 +1,8 @@
 """A batch "has one key for all of it", and is accepted all or none. A repeat gives "the same id and no second message"
-(docs/api.md). One of a batch's three messages is collected, and the others stay in the inbox. The laptop sleeps for 27
+(docs/api.md). One of a batch's three messages is collected, and the others stay in the inbox. The laptop runs for 27
 hours, and its program then repeats the request. `clients/bulletin_repeat_doubles.py` holds the same for a bulletin.
 
---control: it sleeps for 20 hours.
+--control: it runs for 20 hours.
 """
 
 import json
@@ -27,7 +27,7 @@ def test():
     laptop.await_state(ids[-1], "delivered")
     hq.collect(ids[0])
     laptop.await_state(ids[0], "collected")
-    net.go_on((20 if CONTROL else 27) * HOUR)
+    net.run_on(laptop, (20 if CONTROL else 27) * HOUR)
     laptop.ready()
     again = until(post, 30, "the repeat was refused")
     if again != ids:

@@ -25,7 +25,7 @@ A stamp that agrees with the office's own time still needs only seven answers, f
 office must have been paused with all its clocks, and one operator's relays and a jammer must both be behind by that very pause.
 
 **Sleep.** A turn that comes over 10 s late is taken for a sleep. The office drops its readings, and `DoubtClock` takes the gap out of the stored offset, so that a restart does not believe it either.
-Running the store on the monotonic clock was not built: it would make every sleep a pause, with early dates and late deadlines.
+Running the store on the monotonic clock was not built: it would make every sleep a pause, with early dates and late deadlines. It has been [since](two-clocks.md).
 
 **Members.** Two entries' stamps must be no further apart than the time between them. So a follower sets its clock by each entry, takes only the leader's pulse, and goes on
 from the last entry when it leads. Ignoring the others' pulses alone would leave the jump to the next election. A new leader that stamps the old time until it has caught up was written and dropped: its next stamp jumps.

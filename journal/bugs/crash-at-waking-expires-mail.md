@@ -10,6 +10,6 @@ No crash is needed if the sleep comes in a few hundredths of a second of a start
 **Cause.** Any commit stores the running time, with the sleep in it. Only the protocol's next turn sees the sleep, and takes it off the stored offset with `DoubtClock`. If that turn does not come,
 or is the first, running time plus the offset is no lower bound of network time.
 
-**Fix.** None yet. The commit that first stores a sleep could doubt the offset itself.
+**Fix.** Running time [leaves sleep out](../two-clocks.md), so no commit can store one.
 
-**Test.** `clocks/crash_at_waking_expires_mail.py`, expected to fail at times, since it cannot force the moment.
+**Test.** `clocks/crash_at_waking_expires_mail.py`.

@@ -9,6 +9,6 @@ With 100 days added, the settled message gets 404 and its ledger is gone from th
 
 **Cause.** Keys and history expire by running time (`keeps_key` and `upkeep/prune.rs`), which has each sleep as the machine counted it. Only deadlines leave out what the relays do not bear out.
 
-**Fix.** None yet. Expiry could go by running time less the sleeps that the relays have not borne out.
+**Fix.** Running time [leaves sleep out](../two-clocks.md).
 
-**Test.** `clocks/miscounted_sleep_forgets_keys.py`, expected to fail.
+**Test.** `clocks/miscounted_sleep_forgets_keys.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Until the relays have told the time, `Header::date` takes the machine's word for the length of a sleep.
 
-**Fix.** None yet. Mail could wait one round trip after a sleep, as parcels do, or its date be corrected later.
+**Fix.** After a sleep, incoming mail [waits for the relays' time](../two-clocks.md).
 
-**Test.** `clocks/miscounted_sleep_misdates_received_mail.py`, expected to fail at times, since on a busy machine the answers can come first.
+**Test.** `clocks/miscounted_sleep_misdates_received_mail.py`.

@@ -8,6 +8,6 @@ After one of 80 s, the first mail also had `accepted_at` and `received_at` 80 s 
 **Cause.** A member that starts takes the group's running time from the last stamp in its log, and the others follow the leader's clock, also backwards.
 Only a minority has restarted, so the incarnation stays. `age_ms` then does not look at dates, and the stored offset to network time counts as fresh until the relays have been asked again.
 
-**Fix.** None yet. A member could carry its clock over a restart within one boot.
+**Fix.** Each entry [carries the time that its member has heard](../two-clocks.md), and `after_ms` at members goes by dates.
 
-**Test.** `clocks/restarted_leader_sets_the_time_back.py`, expected to fail at times, since another member can win the election.
+**Test.** `clocks/restarted_leader_sets_the_time_back.py`.

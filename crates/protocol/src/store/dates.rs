@@ -26,6 +26,10 @@ impl ClockOffset {
         NonZeroU32::new(offset.as_secs_f64().round() as u32).map(Self)
     }
 
+    pub(super) fn get(self) -> Time {
+        Time::from_secs(self.0.get().into())
+    }
+
     /// For mail that was accepted before its start had heard the time.
     pub(crate) fn correct_date(self, envelope: &mut Envelope) {
         let Some((at_ms, said)) = envelope.undated_at_ms.zip(envelope.sent_at_ms) else { return };

@@ -67,6 +67,12 @@ impl Header {
         self.clock_offset.iter_mut().for_each(|(_, is_fresh)| *is_fresh = false);
     }
 
+    /// By a log, in this incarnation. It is bounded closely only if some mail was dated by a member's own clock.
+    pub fn most_time_lost(&self) -> Time {
+        let first_offset = self.start.and_then(|start| start.first_offset).map_or(Time::ZERO, ClockOffset::get);
+        self.network_time(Time::ZERO).unwrap_or_default().saturating_sub(first_offset)
+    }
+
     /// The best guess, which no deadline may go by. After a sleep it takes the machine's word only for its length.
     pub fn date(&self, now: Time, wall_clock: Time) -> Time {
         let from_before_sleep = || Some(now + self.start?.dating.least_offset?.max(self.clock_offset?.0));

@@ -1,0 +1,31 @@
+# Expected to fail: `accepted_at` is 9 days ahead
+"""A laptop's hardware clock adds nine days to a short sleep, and it accepts a note before its link is back. A true
+sleep of nine days would look the same to it. The recipient must still get the right date.
+
+--control: the sleep is measured rightly.
+"""
+
+from signal import SIGCONT, SIGSTOP
+
+from rig.times import DAY, World, seconds_of
+from rig.verdict import CONTROL, run, until
+
+
+def test():
+    net = World(offices=2)
+    laptop, hq = net.offices
+    hq.greet(laptop)
+    net.signal_relays(SIGSTOP)
+    laptop.signal(SIGSTOP)
+    net.add_uptime(laptop, 0 if CONTROL else 9 * DAY)
+    laptop.signal(SIGCONT)
+    id, accepted = laptop.send(hq, b"a note"), net.now()
+    net.signal_relays(SIGCONT)
+    (entry,) = until(hq.inbox, 120, "the note does not arrive")
+    if abs(error := seconds_of(entry["sent_at"]) - accepted) > 60:
+        return f"the recipient's `sent_at` is out by {error:.0f} s"
+    if (error := laptop.message(id)["accepted_at"] - accepted) > DAY:
+        return f"`accepted_at` is {error / DAY:.0f} days ahead"
+
+
+run(test)

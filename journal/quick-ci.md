@@ -64,3 +64,32 @@ while about 70 networks start, which is much the same. Longer limits would have 
 In rounds, a warm run took 28 minutes with other work beside it, against a target of 25. Eight of those are the packaging step, which mostly links on one core.
 
 No round now waits for that step, and the scripts that take minutes start first. With both changes, a warm run took 1,392 s with other work beside it: 461 s for the scripts and 585 s for `cargo test`.
+
+## A quick form for merging
+
+With 1,036 scripts the whole took about 35 minutes, and every merge waited for it. `.ci/run quick` aims at six.
+
+| question | choice | set aside |
+| --- | --- | --- |
+| Which tests | One table from paths to subjects. A subject is a name that folders of scripts, Rust modules and browser files already have. CI fails if a line leads nowhere. | Coverage, which needs a build of its own, and would tie most scripts to most of the protocol |
+| A change that touches many subjects | Their scripts start in random order until 285 s have passed, and the last line counts those left out. Changed scripts always run. | A fixed sample, which would leave the same scripts out for ever. No bound at all: two dozen commits of one morning chose 619 scripts. |
+| How to run one crate's tests | Build the workspace's test programs, and run them directly, three at a time | `cargo test -p`, which builds its crates again with other features |
+
+**The six minutes are an estimate.** The one trial had 12 cores of a machine with a load of 80 to 200, and a nearly cold build, which took 13 minutes.
+It showed that the choice, the steps and the cut-off work. Only the scripts have a cut-off, so a slow build or a crate with long tests can still overrun.
+
+### The whole
+
+Every check is kept. These changes are safe, since none adds a process beside running nodes. **None has been timed.**
+
+- The program was built before the first round, and `cargo-deny` before that. Both now build within it.
+- Clippy and the test build shared a folder, whose lock made them take turns. Clippy has its own.
+- Packaging builds with [the quicker profile](release-profile.md).
+
+Against that stand one more earlier release to build, and each new script at about 0.85 s of the run.
+More scripts at once, or test programs side by side, would save minutes. Both crowd the machine as above, and were not tried.
+
+### The last lines
+
+Steps print as they end, so the last output was mostly that of a step which had passed. The run now ends with each failed step's tests and reasons,
+in at most 40 lines for each. Any other step gives its last 20, which name the command that failed.

@@ -72,7 +72,7 @@ With 1,036 scripts the whole took about 35 minutes, and every merge waited for i
 | question | choice | set aside |
 | --- | --- | --- |
 | Which tests | One table from paths to subjects. A subject is a name that folders of scripts, Rust modules and browser files already have. CI fails if a line leads nowhere. | Coverage, which needs a build of its own, and would tie most scripts to most of the protocol |
-| A change that touches many subjects | Their scripts start in random order until 285 s have passed, and the last line counts those left out. Changed scripts always run. | A fixed sample, which would leave the same scripts out for ever. No bound at all: two dozen commits of one morning chose 619 scripts. |
+| A change that touches many subjects | Their scripts start in random order until 285 s have passed, and the last line counts those left out. Changed scripts always run. | A fixed sample, which would leave the same scripts out for ever. No bound at all: a dozen commits together chose 619 scripts. |
 | How to run one crate's tests | Build the workspace's test programs, and run them directly, three at a time | `cargo test -p`, which builds its crates again with other features |
 
 **The six minutes are an estimate.** The one trial had 12 cores of a machine with a load of 80 to 200, and a nearly cold build, which took 13 minutes.

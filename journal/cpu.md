@@ -1,6 +1,6 @@
 # Where a message's CPU goes
 
-**Decision.** Relays run under `SCHED_BATCH`, long sleeps use a timer that stays set, and releases are built with fat LTO. Traffic is not
+**Decision.** Relays run under `SCHED_BATCH`, long sleeps use a timer that stays set, and releases are built with fat LTO ([later thin](release-profile.md)). Traffic is not
 concentrated, relays do not pause, and rustls keeps the record layer. **The target of 10 ms is missed.** On these machines the kernel alone
 takes about that.
 

@@ -22,7 +22,7 @@ def fate_after_restore(net, a, b, name):
     must("restore", "--dir", a.dir, net.home / name, program=a.program)
     a.start()
     within(lambda: a.state(id) in ("collected", "failed"), 60)
-    return a.state(id), a.message(id)["maybe_delivered"], len(b.inbox())
+    return a.state(id), bool(a.message(id).get("maybe_delivered")), len(b.inbox())
 
 
 def test():

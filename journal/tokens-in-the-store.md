@@ -19,7 +19,7 @@ The cause was one. Two places each held what *grants* access, and either could b
 | --- | --- |
 | `restore`, `key adopt`, `--lose-mail`, a revocation that failed | The command writes the file. |
 | A copy of a plain office's or a lone member's `data` | The database's inode |
-| A copy of a member's whole folder | The inode of `revocations` |
+| A copy of a member's whole folder, unless the others have run on since | The inode of `revocations`, and the incarnation in which it last served |
 | A snapshot, or a disk that another has replaced | The relays' memory of starts, or the roster's epoch |
 
 A peer's word makes the store claim a new epoch too, but suspends nothing. A stolen office could otherwise lock out headquarters' staff at each start.
@@ -33,7 +33,7 @@ A peer's word makes the store claim a new epoch too, but suspends nothing. A sto
 | A flag in each record | Suspending would read every document, and race with `token create`. A term is one write. |
 | Terms as numbers | A repair that loses the document would count up to an earlier term again. They are random. |
 | The epoch's store id as the term | It is unknown while an office is offline, and a crash after a peer's word changes it. |
-| Suspend whenever one member's `data` is a copy | R15 says that this is no rollback for clients, and every snapshot from another member looks like one. The whole folder is another matter, since the guide forbids putting it back. |
+| Suspend whenever one member's `data` is a copy | R15 says that this is no rollback for clients, and every snapshot from another member looks like one. |
 | Hold scoped tokens until the relays have answered | An office must work offline. |
 
 ## The import
@@ -46,7 +46,7 @@ A mark in the store says that this has been done. Without it, a file that is put
 - A move to another disk suspends every token, since it cannot be told from a copy that is put back. Each is resumed with its old secret.
 - The commands at a stopped office now need its key and its roster.
 - Prometheus's token is suspended with the rest, so the first alert is `Down`.
-- It is not much shorter. We had guessed 200 lines more and 600 fewer. The import alone is over 200, and stays for as long as 0.7's folders must open.
+- It is not shorter. We had guessed 200 lines more and 600 fewer. The import alone is over 200, and stays for as long as 0.7's folders must open.
 
 ## What remains
 
@@ -60,5 +60,5 @@ A mark in the store says that this has been done. Without it, a file that is put
 
 - We first had `token list` open a store that was not there, which made an empty one that stood in the way of `restore`.
 - A member's store that went on alone counted as newly old at every opening until its first start, so a token that was resumed at the stopped office was suspended again. The first commit now leaves the group.
-- We first left members' whole folders to the relays. With relays that had forgotten, three copied folders revived a token, so `revocations` now notes its own inode.
+- We first left members' whole folders to the relays. With relays that had forgotten, three copied folders revived a token, so `revocations` now notes its own inode. That alone suspended a healthy office when one member was cloned, as the outside check showed in its first run. So a copy that joins the very incarnation which it left is innocent. An older copy of one member still suspends, needlessly.
 - We first suspended everything when `token revoke` met an office that was just stopping. It now waits, and uses the stopped store.

@@ -7,26 +7,23 @@ from threading import Event, Lock
 from typing import Any
 
 from clients import JOBS, Outcome, Reader, call, entry_of
-from history import Call, Claim, Collect, Read, Release, TokenUse
+from history import NO_ANSWER, Call, Claim, Collect, Read, Release, TokenUse
 from processes import Office
 
 REINSTATING = Lock()
 
 
-def reinstate(office: Office) -> Outcome | None:
-    """As its administrator would after a rollback, which suspends the token or loses it. Gives a call that failed."""
+def reinstate(office: Office) -> None:
+    """As its administrator would after a rollback, which suspends the token or loses it."""
     outcome, _ = call(office, "POST", "/v1/tokens/workers/resume")
     if outcome[3] == 204:
         outcome, _ = call(office, "GET", "/v1/token", headers={"Authorization": f"Bearer {office.worker_token}"})
-    if outcome[3] not in (401, 404):
-        return None if outcome[3] == 200 else outcome
-    scope = json.dumps({"name": "workers", "can": ["read"], "channels": [JOBS]}).encode()
-    for method, path, body in ("DELETE", "/v1/tokens/workers", b""), ("POST", "/v1/tokens", scope):
-        outcome, answer = call(office, method, path, body)
-        if outcome[3] not in (200, 204, 404):
-            return outcome
-    office.worker_token = json.loads(answer)["token"]
-    return None
+    if outcome[3] in (401, 404):
+        call(office, "DELETE", "/v1/tokens/workers")
+        scope = json.dumps({"name": "workers", "can": ["read"], "channels": [JOBS]}).encode()
+        outcome, answer = call(office, "POST", "/v1/tokens", scope)
+        if outcome[3] == 200:
+            office.worker_token = json.loads(answer)["token"]
 
 
 class Worker:
@@ -37,16 +34,16 @@ class Worker:
         self.random = Random(f"{seed} worker {name}")
 
     def call(self, method: str, path: str, body: bytes = b"") -> tuple[Outcome, bytes]:
-        while True:
-            token, kind = self.office.worker_token, {"Content-Type": "application/json"} if body else {}
-            outcome, answer = call(self.office, method, path, body, {"Authorization": f"Bearer {token}"} | kind)
-            if outcome[3] != 401:
-                return outcome, answer
-            with REINSTATING:
-                if token == self.office.worker_token:
-                    self.history.token_uses.append(TokenUse(*outcome, False))
-                    if (failed := reinstate(self.office)) is not None:
-                        return failed, b""
+        token, kind = self.office.worker_token, {"Content-Type": "application/json"} if body else {}
+        outcome, answer = call(self.office, method, path, body, {"Authorization": f"Bearer {token}"} | kind)
+        if outcome[3] != 401:
+            return outcome, answer
+        # The check of tokens judges that refusal. The request may have taken effect just before it.
+        self.history.token_uses.append(TokenUse(*outcome, False))
+        with REINSTATING:
+            if token == self.office.worker_token:
+                reinstate(self.office)
+        return (*outcome[:3], NO_ANSWER), b""
 
     def run(self, hurry: Event, stop: Event) -> None:
         while not stop.wait(0.05):

@@ -61,7 +61,7 @@ impl Server {
         let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
         let api = Arc::new(Api {
             claims: Index::new(&office).into(),
-            tokens: Arc::new(Tokens::open(folder, office.shared_reader(), office.group().is_some())?),
+            tokens: Arc::new(Tokens::open(folder, office.shared_reader(), office.group().map(|_| office.incarnation))?),
             office: Office::new(office, outbox, settings.spares_give_way),
             traffic,
             busy: Default::default(),

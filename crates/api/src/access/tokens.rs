@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::runtime::Precondition;
+use splitmesh_protocol::Incarnation;
 use splitmesh_store::{DocumentEdit, Reader};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -222,18 +223,18 @@ pub struct Tokens {
 }
 
 impl Tokens {
-    pub(crate) fn open(folder: &Folder, reader: Arc<Mutex<Reader>>, is_member: bool) -> Result<Self> {
+    pub(crate) fn open(folder: &Folder, reader: Arc<Mutex<Reader>>, member_of: Option<Incarnation>) -> Result<Self> {
         let revocations = Revocations::of(folder);
         // An office must start on a full disk.
         let _ = revocations.create_folders();
-        if let Some(Err(error)) = is_member.then(|| revocations.suspend_all_if_copied()) {
+        if let Some(Err(error)) = member_of.map(|living| revocations.suspend_all_if_copied(living)) {
             tracing::warn!(error = format!("{error:#}"), "cannot write to the office's folder");
         }
         Ok(Self {
             own: Digest::of(&folder.token()?),
             reader,
             folder: folder.clone(),
-            is_member,
+            is_member: member_of.is_some(),
             revocations,
             copied_up_to: Mutex::default(),
             is_out_of_step: Notify::new(),

@@ -7,13 +7,14 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
+use splitmesh_protocol::Incarnation;
 use splitmesh_store::FileId;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-/// Of a file that is named after the inode of its folder.
-const PLACE_PREFIX: &str = "made-in-";
+/// Of a file whose name says in which inode, and in which incarnation, a member last served.
+const SERVED_PREFIX: &str = "served-";
 
 pub struct Revocations {
     folder: Folder,
@@ -40,20 +41,22 @@ impl Revocations {
         self.add(self.suspensions_path().join(format!("{id:016x}")))
     }
 
-    /// For a member. An old `data` alone is made good by the others and by this folder. If this too is a copy, so may
-    /// theirs be, and nobody may know of a revocation.
-    pub(super) fn suspend_all_if_copied(&self) -> Result<()> {
+    /// For a member that begins to serve. An old `data` alone is made good by the others and by this folder. If this too
+    /// is a copy, so may theirs be, unless they have run on since it was made.
+    pub(super) fn suspend_all_if_copied(&self, living: Incarnation) -> Result<()> {
         self.create_folders()?;
-        let id = serde_json::to_vec(&FileId::of(&self.path())?)?;
-        let here = self.path().join(format!("{PLACE_PREFIX}{}", &blake3::hash(&id).to_hex()[..16]));
+        let inode = blake3::hash(&serde_json::to_vec(&FileId::of(&self.path())?)?).to_hex();
+        let (place, run) = (format!("{SERVED_PREFIX}{}", &inode[..16]), format!("-{:016x}", living.0));
+        let (latest, mut earlier) = (format!("{place}{run}"), Vec::new());
         for entry in std::fs::read_dir(self.path())? {
-            let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(PLACE_PREFIX.as_bytes()) && entry.path() != here {
-                self.suspend_all(Suspension::draw()?)?;
-                std::fs::remove_file(entry.path())?;
-            }
+            let name = entry?.file_name().into_string().ok();
+            earlier.extend(name.filter(|name| name.starts_with(SERVED_PREFIX) && *name != latest));
         }
-        self.add(here)
+        if earlier.iter().any(|name| !name.starts_with(&place) && !name.ends_with(&run)) {
+            self.suspend_all(Suspension::draw()?)?;
+        }
+        self.add(self.path().join(latest))?;
+        Ok(earlier.iter().try_for_each(|name| std::fs::remove_file(self.path().join(name)))?)
     }
 
     pub(super) fn suspensions(&self) -> Result<BTreeSet<String>> {

@@ -16,7 +16,7 @@ pub struct StoppedTokens<'a> {
 
 impl<'a> StoppedTokens<'a> {
     pub fn open(folder: &Folder, store: &'a mut Store) -> Result<Self> {
-        Ok(Self { tokens: Tokens::open(folder, Arc::new(store.reader()?.into()), false)?, store })
+        Ok(Self { tokens: Tokens::open(folder, Arc::new(store.reader()?.into()), None)?, store })
     }
 
     /// Gives the store all that only the folder knows of tokens, and the `suspension` if there is one.

@@ -61,4 +61,5 @@ A mark in the store says that this has been done. Without it, a file that is put
 - We first had `token list` open a store that was not there, which made an empty one that stood in the way of `restore`.
 - A member's store that went on alone counted as newly old at every opening until its first start, so a token that was resumed at the stopped office was suspended again. The first commit now leaves the group.
 - We first left members' whole folders to the relays. With relays that had forgotten, three copied folders revived a token, so `revocations` now notes its own inode. That alone suspended a healthy office when one member was cloned, as the outside check showed in its first run. So a copy that joins the very incarnation which it left is innocent. An older copy of one member still suspends, needlessly.
+- We first asked `member.toml` whether a member is alone. That of 0.3 does not say, so moved members of 0.3 had their tokens suspended. The log now answers.
 - We first suspended everything when `token revoke` met an office that was just stopping. It now waits, and uses the stopped store.

@@ -30,11 +30,11 @@ impl Doubt {
 
     /// With no first day, a period reaches as far back as the office keeps ledgers.
     pub fn if_incomplete(period: Period, coverage: AuditCoverage) -> Option<Self> {
-        let from = period.from.or(coverage.lost_ledgers.then_some(Day::at(0)))?;
         let Some(whole_from) = coverage.whole_from else {
             let reason = "its office could not tell which ledgers it lacks; export it again once it is online".into();
             return Some(Self { cause: Cause::Incomplete, days: period, reason });
         };
+        let from = period.from.or(coverage.lost_ledgers.then_some(Day::at(0)))?;
         let last = whole_from.checked_sub(1).map(Day::at).filter(|last| from <= *last)?;
         let reason = format!(
             "its office has every ledger only from {}, as it forgot or lost earlier ones, or its store or key was moved, \
@@ -90,6 +90,7 @@ mod tests {
         assert!(whole_from(Some(3 * DAY_S)).is_none());
         assert!(whole_from(Some(3 * DAY_S + 1)) == Some(days(3, 3)));
         assert!(whole_from(Some(9 * DAY_S)) == Some(days(3, 6)) && whole_from(None) == Some(days(3, 6)));
+        assert!(Doubt::if_incomplete(Period::default(), AuditCoverage { whole_from: None, ..WHOLE }).is_some());
 
         let start = |at| named(Doubt::if_unwitnessed(days(3, 6), AuditCoverage { unwitnessed_at: Some(at), ..WHOLE }));
         assert!(start(3 * DAY_S - 1).is_none());

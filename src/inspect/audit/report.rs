@@ -154,7 +154,8 @@ fn period_fault(export: &Checked, wanted: Period, arrivals: &Arrivals, roster: &
     if !export.period.covers(wanted) {
         return Some(format!("it covers {}, and the audit {wanted}", export.period));
     }
-    let kept_from = export.coverage.and_then(|coverage| coverage.kept_from.or(coverage.whole_from)).unwrap_or(0);
+    // If its office could not date what has expired, any ledger may have. That is a doubt.
+    let kept_from = export.coverage.map_or(Some(0), |coverage| coverage.kept_from.or(coverage.whole_from))?;
     let period = claimed(export, wanted);
     arrivals.gap(&export.marks, kept_from, period, roster).or_else(|| {
         let at = export.coverage?.rolled_back_at.filter(|at| *at >= kept_from && period.has_begun_by(*at))?;

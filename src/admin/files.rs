@@ -116,6 +116,8 @@ pub fn check_replaceable(path: &Path, roster: &Roster) -> Result<()> {
     ensure!(folder.is_dir(), "cannot write {}: there is no folder {}", path.display(), folder.display());
     if path.exists() {
         let is_covered = || -> Result<()> {
+            // Reading a pipe or a terminal would wait for ever.
+            ensure!(path.is_file(), "it is not a plain file");
             let lacking = merge(&mut roster.clone(), &file::import(path)?)?;
             ensure!(
                 lacking == 0,

@@ -61,7 +61,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Export { office, period, out } => {
             let ledgers = match out {
                 Some(path) => output::create_file(&path, |file| export(&office.dir, period, file))?,
-                None => export(&office.dir, period, std::io::stdout())?,
+                None => export(&office.dir, period, output::checked_stdout()?)?,
             };
             remark!("Exported {}.", count(ledgers, "ledger"));
             Ok(ExitCode::SUCCESS)

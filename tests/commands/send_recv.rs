@@ -139,7 +139,7 @@ fn bad_input_is_refused_with_its_cause_and_sends_nothing() {
     send(&[&network.path("huge")], b"").fails_with("over the limit of 2 GiB");
     send(&["/dev/zero"], b"").fails_with("over the limit of 2 GiB");
     send(&[&network.path("absent")], b"").fails_with("cannot open");
-    send(&[&network.path("logs")], b"").fails_with("cannot read");
+    send(&[&network.path("logs")], b"").fails_with("is a folder");
     send(&["--key", "a\nb"], b"").fails_with("cannot be sent");
     for deadline in ["soon", "0", "500ms"] {
         send(&["--deadline", deadline], b"").code(2);

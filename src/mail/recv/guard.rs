@@ -11,7 +11,6 @@ use splitmesh_api::Spool;
 use splitmesh_sharing::MAX_BODY;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, Write};
-use std::os::fd::AsFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -103,7 +102,7 @@ fn feed(bytes: u64) -> Result<()> {
     let mut spool = Spool::create(&std::env::temp_dir()).with_context(cannot_copy)?;
     take_in(bytes, &mut spool).with_context(cannot_copy)?;
     let mut body = spool.replay().with_context(cannot_copy)?;
-    let mut pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let mut pipe = crate::output::checked_stdout()?;
     // It only keeps the pipe open, should this process be killed or fail to read.
     let holder = Command::new("tail").args(["-f", "/dev/null"]).stdin(Stdio::null()).stderr(Stdio::null()).spawn();
     let mut holder = holder.context("cannot run tail")?;

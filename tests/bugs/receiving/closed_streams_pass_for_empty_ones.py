@@ -1,5 +1,5 @@
 """`recv --exec cat` runs with its output closed, and `send /dev/stdin` with its input closed. The first must collect
-nothing, and the second send nothing.
+nothing, and the second send nothing. Nor may `audit export` say that it has exported to a closed output.
 
 --control: nothing is closed.
 """
@@ -29,6 +29,8 @@ def test():
     sent = field.cli("send", "--to", hq.name, "/dev/stdin", given=b"x", prefix=closing("<"))
     if bool(sent.out) != CONTROL or not (CONTROL or "closed" in sent.err):
         wrong.append(f"`send /dev/stdin` printed {sent.out!r} and {sent.err!r}")
+    if (field.cli("audit export", prefix=closing(">")).returncode == 0) != CONTROL:
+        wrong.append("`audit export` is wrong about whether it has written its ledgers")
     return "; ".join(wrong)
 
 

@@ -52,3 +52,17 @@ how many sharings are parcels. Copies that 0.7 sealed stay uncounted, and a parc
 | "A block of `bodies` is bad" | Only the thread that gives out the space warns, as it writes the block again. | A reader cannot know that its row is stale. It also blamed its own disk for another member's copy. |
 | Any lack of room at a start blamed an upgrade | It names the lack of room. An upgrade says its own need. | |
 | `doctor`: "none on port 443" | "no answer on port 443 (3 tried)". | Trying every second address would double the handshakes on a satellite link. |
+
+## What an independent tester (a model) found
+
+| tried | outcome |
+| --- | --- |
+| An office whose oldest ledgers have expired starts with no link, and exports | **Exit 1, "its disk has gone back".** It cannot date what has expired until it hears the time, and the check took "unknown" for "nothing". Such an export is now always a doubt, and no word counts against it. So a rolled-back office that exports then gets exit 5, and is asked to export again. |
+| 40,000 messages in the inbox. A program collects one, the page asks, and the program collects the rest. | **Open, as in 0.7:** the next answer still counts unread mail. A complete answer spends only 40 ms on looking for collected mail, and the next goes on from there. To answer `indexing` meanwhile would do so after every collect in a large inbox. It showed once in four rounds of constant collecting, for one answer. |
+| `rolled_back_at` among 48 relays and two offices of real 0.7 | They store it, use the mailbox that the same profile names, and give it back after all have restarted. |
+| A stop or kill 0 to 50 ms after the notice of a rollback, 8 times | Exit 5 in five, exit 1 in the three latest, and never 0. |
+| Honest offices and members: kills in quick succession, starts with no or half the relays, pauses, a move, a restore, a wiped member, a twin that stands down | No exit 1 in three shuffled runs. |
+| Listing 4,001 messages with sealed copies, at three members | All show the same `exposure`, a wiped member too. Held, it takes 0.07 to 0.11 s of processor against 0.05 in 0.7, and collected 0.2 s against 0.02. One run, on a busy machine. |
+| Members with syncs of 150 and 400 ms, read while a program collects, for a minute | No false bad block. But 0.7 showed none either, so this proves nothing. |
+
+From reading: evidence of a rollback also fails the days before it, since a recipient keeps only the last message of each start, and the relays do not know how far back the disk went.

@@ -15,3 +15,9 @@ An independent tester (a model) held our use of TLS, openraft and tus against th
 It wants member numbers and terms that are made from `u64`, and ours are a `u16` and a pair. A wider type in the product would change the log's format for a test's sake, so a test-only adapter translates each call.
 
 **A wrong guess:** that it would then pass. Its second case appends entry 1 to an empty log, and others leave gaps. Our log finds an entry by its place, as Raft numbers from 0 with no gap. The adapter fills gaps with entries that it hides. All cases then pass, with no change to the log.
+
+## What an independent tester (a model) found
+
+- The bounds' products were right, but the formula counted only the counters' overlap. The hash adds half as much again, so it is now `q² L / 2¹²⁶`. It also left out the largest term, the usual `(q L)² / 2¹²⁹` of a counter mode: 2⁻²⁵ where the table said 2⁻³⁵. This too is a model's arithmetic, and no outside review.
+- The list of departures from openraft lacked a fourth: its snapshots hold no state, and are not durable.
+- Real members of 0.6 and of 0.7 beside today's are named as another version, and cannot be removed.

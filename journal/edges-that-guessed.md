@@ -21,3 +21,13 @@ Seven ways to lose, misdirect or repeat mail lay where a program or a person han
 ## Tests that changed
 
 `send_and_bulletin_share_a_key` and `under_a_used_key_any_request_is_its_repeat_or_is_refused` asked for 409 between the two kinds. They now ask that both go once, and that each repeat gets its first id. Two of the parser's harmless bodies held a boundary in mid-line, and now miss it by one character.
+
+## What an independent tester (a model) found
+
+25 commands, an office and a relay ran with each stream closed, and with all three.
+
+- **A wrong guess: that every write then fails.** The plug gives `EBADF`, which Rust's `stdout()` reports as success. So `audit export` said "Exported 22 ledgers" and exited 0. It now writes as `recv` does. Commands that only report still exit 0, as in 0.7: a `send` that failed for its id alone would be repeated. By the same rule, a command under `--exec` that prints through Rust's `stdout()` would not notice. That was not run.
+- `roster export /dev/stdout` waited for ever on a pipe, as it first reads what it would overwrite. It now refuses all but a plain file.
+- Batches from `curl -F`, chunked, throttled and nested, and from Python's `email` with CR LF, arrived whole. Those with bare line feeds got 400. So did an inner boundary that was picked to begin with the outer one, or to be it with two hyphens before.
+- The download recipe worked under dash and bash for empty, compressed, half-fetched and whole messages.
+- `GET /v1/messages?key=` still spans both kinds of key: it gives the send if there is one, and else the bulletin. So it cannot say whether a send went under a key that a bulletin also has. Repeating the send can.

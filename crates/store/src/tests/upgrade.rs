@@ -138,6 +138,10 @@ impl Fixture {
                 assert!(added.password.take().is_some() && added.origin.take().is_some());
                 added.undated_at_ms = None;
             }
+            if self.folder >= "format-7" {
+                assert!(added.salt.take().is_some());
+                (added.commitment, added.link) = (None, None);
+            }
             assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
             assert_eq!(
                 keying.map(|keying| (*keying.ledger).clone()),

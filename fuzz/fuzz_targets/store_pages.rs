@@ -1,5 +1,5 @@
-//! Bytes are written over a killed office's database, log, parity and spares. It opens with all that it had, or is
-//! refused. With no more than two bad pages and one bad block of the log, and the other files sound, it opens.
+//! Bytes are written over a killed office's database, logs, parity and count. It opens with all that it had, or is
+//! refused. It opens if it has two bad pages at most, a sound WAL or one bad block at most in `redo`, and all else sound.
 #![no_main]
 
 use splitmesh_protocol::{Incarnation, store};
@@ -11,13 +11,13 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-const FILES: [&str; 5] = ["store.db", "store.db-wal", "parity", "commits", "bodies"];
+const FILES: [&str; 6] = ["store.db", "store.db-wal", "parity", "commits", "redo", "bodies"];
 const PAGE: usize = 4096;
 
 static DOCUMENTS: LazyLock<Vec<DocumentEdit>> =
     LazyLock::new(|| (0..=255).map(|n| (format!("mark {n}"), Some(vec![n]))).collect());
 
-static SOUND: LazyLock<[Vec<u8>; 5]> = LazyLock::new(|| {
+static SOUND: LazyLock<[Vec<u8>; 6]> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
     let mut store = open(dir.path()).unwrap();
     for edits in DOCUMENTS.chunks(85) {
@@ -39,7 +39,7 @@ fn open(dir: &Path) -> Result<Store> {
 libfuzzer_sys::fuzz_target!(|writes: Vec<(u8, u8, u16, &[u8])>| {
     let (dir, mut files, mut bad) = (tempfile::tempdir().unwrap(), SOUND.clone(), BTreeSet::new());
     for (file, page, within, bytes) in writes {
-        let file = usize::from(file % 4);
+        let file = usize::from(file % 5);
         for (at, byte) in (usize::from(page) * PAGE + usize::from(within) % PAGE..).zip(bytes) {
             let at = at % files[file].len();
             // Without the counts, a bad log is a power cut.
@@ -54,6 +54,6 @@ libfuzzer_sys::fuzz_target!(|writes: Vec<(u8, u8, u16, &[u8])>| {
     let bad_in = |wanted| bad.iter().filter(|(file, _)| *file == wanted).count();
     match open(dir.path()).and_then(|store| store.reader()) {
         Ok(reader) => DOCUMENTS.iter().for_each(|(name, bytes)| assert_eq!(reader.document(name).unwrap(), *bytes)),
-        Err(error) => assert!(bad_in(0) > 2 || bad_in(1) > 1 || bad_in(2) + bad_in(3) > 0, "{error}"),
+        Err(error) => assert!(bad_in(0) > 2 || bad_in(1) > 0 && bad_in(4) > 1 || bad_in(2) + bad_in(3) > 0, "{error}"),
     }
 });

@@ -15,7 +15,7 @@ TELLTALES = (CANARY.encode(), b"payroll", b"office-")
 # These hold no bodies or keys.
 BOOKKEEPING = (
     "store.db*",
-    "last-writes",
+    "redo",
     "parity",
     "versions",
     "commits",

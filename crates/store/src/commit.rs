@@ -218,7 +218,9 @@ impl Commit<'_> {
 
         self.written.clear();
         // A member with company may lose its last commits in a power cut, and then takes them from the log again.
-        self.store.commit_count.note_with_spare(self.totals.commits, totals, &self.store.db, &self.store.mender);
+        if self.store.was_alone == Some(true) {
+            self.store.commit_count.note(self.totals.commits, Some(totals), &self.store.mender);
+        }
         if let Role::Replica { placements, .. } = &mut self.store.role {
             placements.events.append(&mut self.events);
         }
@@ -253,7 +255,7 @@ impl Commit<'_> {
         let _watchers = self.store.history_watchers.before_commit(&self.history_changes);
         match self.execute("COMMIT", []) {
             Ok(_) => Ok(totals),
-            Err(error) if error.is_lack_of_room() && self.store.db.void_failed_commit(&self.store.dir).is_ok() => {
+            Err(error) if error.is_lack_of_room() && self.store.db.void_failed_commit(&self.store.mender).is_ok() => {
                 Err(error)
             }
             Err(error) => {

@@ -1,19 +1,19 @@
 //! Creating and opening the SQLite file.
 //!
-//! `pages` finds a bad page, `mender` has `parity` give it back, and `commit_count` finds a log that has lost its end.
+//! `redo` makes commits durable, and rebuilds SQLite's `wal`. `pages` finds a bad page, `mender` has `parity` or `redo` give
+//! it back, and `commit_count` finds a log that has lost its end.
 
 pub mod commit_count;
-pub mod kept_log;
 pub mod mender;
 pub mod pages;
 pub mod parity;
+pub mod redo;
+pub mod wal;
 
 use crate::cipher::{Cipher, DiskKey, random};
-use crate::content::bad_sectors;
-use crate::error::is_lack_of_room;
 use crate::{Error, Result};
 use mender::Mender;
-use pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, PAGE_BYTES, Written};
+use pages::{Failure, PAGE_BYTES, Page, Written};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
 use rusqlite::types::FromSql;
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Deref;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -31,8 +31,13 @@ use std::time::SystemTime;
 pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
-pub const LOG_COPY_FILE: &str = "store.db-wal.new";
 pub const FORMAT: u32 = 8;
+
+/// Earlier versions take `wal_checkpoint(NOOP)` for a checkpoint, which would overtake the parity.
+const LEAST_SQLITE: i32 = 3_051_000;
+/// In the first page, where SQLite has `user_version` and `application_id`.
+const FORMAT_AT: usize = 60;
+pub const CHECKSUM_KEY_AT: usize = 68;
 
 pub struct Schema {
     pub format: u32,
@@ -98,7 +103,8 @@ const HISTORY_TABLES: &str = "
 const CACHE_KIB: i32 = 384;
 
 /// A member's commits wait for no sync, so another thread copies its log as it grows, and it is emptied less often.
-const MEMBERS_LOG_BYTES: u64 = 64 << 20;
+/// The redo log takes as much again.
+const MEMBERS_LOG_BYTES: u64 = 32 << 20;
 const MEMBERS_CACHE_KIB: i32 = 16 << 10;
 
 /// A connection, and the cipher of its rows.
@@ -163,12 +169,8 @@ impl Database {
         log_frames(self)
     }
 
-    fn log_bytes(&self) -> Result<u64> {
-        Ok(LOG_HEADER_BYTES + self.log_frames()? * FRAME_BYTES as u64)
-    }
-
     pub fn has_long_log(&self) -> bool {
-        self.log_bytes().is_ok_and(|bytes| bytes >= MEMBERS_LOG_BYTES)
+        self.log_frames().is_ok_and(|frames| wal::offset_of(frames) >= MEMBERS_LOG_BYTES)
     }
 
     /// Fails only for a failed sync or a bad page. After another error the log only grows, and a commit that then has no
@@ -323,12 +325,13 @@ pub fn open_private(path: &Path) -> io::Result<File> {
 }
 
 fn open_file(path: &Path, key: Option<u32>, has_peers: bool) -> Result<Connection> {
+    assert!(rusqlite::version_number() >= LEAST_SQLITE, "build with the bundled SQLite, not {}", rusqlite::version());
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
     let path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
     let key = key.map(|key| format!("&{}={key}", pages::KEY_PARAMETER.to_string_lossy())).unwrap_or_default();
     let peers = format!("&{}={has_peers}", pages::PEERS_PARAMETER.to_string_lossy());
-    // A power cut can tear a block. With `psow=0`, no write shares one with an earlier commit that it could not mend.
-    Ok(Connection::open_with_flags_and_vfs(format!("file:{path}?psow=0{key}{peers}"), flags, pages::vfs_name())?)
+    // With `psow=1` SQLite pads no commit. A torn block of its WAL costs nothing.
+    Ok(Connection::open_with_flags_and_vfs(format!("file:{path}?psow=1{key}{peers}"), flags, pages::vfs_name())?)
 }
 
 fn log_frames(db: &Connection) -> Result<u64> {
@@ -362,7 +365,7 @@ fn connect_with(dir: &Path, key: Option<u32>, has_peers: bool) -> Result<Connect
     // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     let found = format(&db)?;
-    if found != FORMAT && has_checksums(&db)? && is_sound_but_for_its_format(dir, checksum_key(&db)?) {
+    if found != FORMAT && has_checksums(&db)? && is_sound_but_for_its_format(&db, checksum_key(&db)?) {
         return Err(Error::damaged(format!("the format number of {FILE} fails its page's checksum")));
     }
     check_format(found)?;
@@ -380,79 +383,17 @@ fn connect_with(dir: &Path, key: Option<u32>, has_peers: bool) -> Result<Connect
 }
 
 impl Database {
-    /// The last incarnation may have left a commit whose sync never came or failed, and this one is about to act on it.
-    /// After a failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the
-    /// disk. They go to a new file, since a power cut could tear what is written over.
-    pub fn with_durable_log(self, dir: &Path) -> Result<Self> {
-        let (cipher, path, copy) = (self.cipher.clone(), dir.join(LOG_FILE), dir.join(LOG_COPY_FILE));
-        drop(self);
-        let log = open_private(&path)?;
-        let copied =
-            open_private(&copy).and_then(|copy| write_again(&log, &copy)).and_then(|()| fs::rename(&copy, path));
-        match copied.inspect_err(|_| drop(fs::remove_file(copy))) {
-            // An office must start on a full disk, or nobody could collect the mail that fills it.
-            Err(error) if is_lack_of_room(&error) => write_what_the_disk_lacks(&log)?,
-            copied => copied?,
-        }
-        kept_log::keep(dir);
-        sync_folder(dir)?;
-        Self::open(dir, cipher)
-    }
-
-    /// Beyond its last commit, the log's file has the pages of earlier logs.
-    pub fn zero_unused_log(&self, dir: &Path) -> Result<()> {
-        let (log, zeros) = (open_private(&dir.join(LOG_FILE))?, vec![0; 64 << 10]);
-        let (len, mut chunk) = (log.metadata()?.len(), zeros.clone());
-        for offset in (self.log_bytes()?..len).step_by(zeros.len()) {
-            chunk.truncate((len - offset) as usize);
-            if log.read_exact_at(&mut chunk, offset).is_err() || !zeros.starts_with(&chunk) {
-                log.write_all_at(&zeros[..chunk.len()], offset)?;
-            }
-        }
-        Ok(log.sync_data()?)
-    }
-
-    /// A commit that ran out of room in its padding is whole in the log. This writes one that changes nothing in its
-    /// place. If that has no room either, it may not have written a byte, so the log is cut after its last good commit.
-    pub fn void_failed_commit(&self, dir: &Path) -> Result<()> {
+    /// A commit whose flush ran out of room is whole in the WAL. This writes one that changes nothing in its place. If
+    /// that has no room either, it may not have written a byte, so the failed one is cut off.
+    pub fn void_failed_commit(&self, mender: &Mender) -> Result<()> {
         if !self.is_autocommit() {
             self.execute_batch("ROLLBACK")?;
         }
         match self.pragma_update(None, "user_version", FORMAT).map_err(Error::from) {
-            Err(error) if error.is_lack_of_room() => {
-                let log = open_private(&dir.join(LOG_FILE))?;
-                log.set_len(log.metadata()?.len().min(self.log_bytes()?))?;
-                Ok(log.sync_all()?)
-            }
+            Err(error) if error.is_lack_of_room() => mender.cut_failed_commit(),
             written => written,
         }
     }
-}
-
-/// A block that the disk has wrong holds no confirmed commit, so it is safe to write over. No other is touched.
-fn write_what_the_disk_lacks(log: &File) -> io::Result<()> {
-    log.sync_all()?;
-    let (len, disk) = (log.metadata()?.len(), bad_sectors::past_the_cache(log));
-    let (mut cached, mut stored) = (vec![0; PAGE_BYTES], bad_sectors::AlignedBlock::default());
-    for offset in (0..len).step_by(PAGE_BYTES) {
-        cached.truncate((len - offset) as usize);
-        log.read_exact_at(&mut cached, offset)?;
-        let read = disk.as_ref().unwrap_or(log).read_at(&mut stored.0, offset);
-        if !read.is_ok_and(|bytes| stored.0[..bytes] == cached) {
-            log.write_all_at(&cached, offset)?;
-        }
-    }
-    log.sync_all()
-}
-
-fn write_again(from: &File, to: &File) -> io::Result<()> {
-    let (len, mut chunk) = (from.metadata()?.len(), vec![0; 64 << 10]);
-    for offset in (0..len).step_by(chunk.len()) {
-        chunk.truncate((len - offset) as usize);
-        from.read_exact_at(&mut chunk, offset)?;
-        to.write_all_at(&chunk, offset)?;
-    }
-    to.set_len(len).and_then(|()| to.sync_all())
 }
 
 pub fn sync_folder(dir: &Path) -> io::Result<()> {
@@ -464,16 +405,24 @@ pub fn format(db: &Connection) -> Result<u32> {
 }
 
 /// A later format may have other checksums, so only a first page that is sound with a known number shows damage.
-fn is_sound_but_for_its_format(dir: &Path, key: u32) -> bool {
-    const NUMBER_AT: usize = 60;
+fn is_sound_but_for_its_format(db: &Connection, key: u32) -> bool {
     let mut page = [0; PAGE_BYTES];
-    let read = File::open(dir.join(FILE)).and_then(|file| file.read_exact_at(&mut page, 0));
+    let read = pages::read_first_page(db, &mut page);
     let is_damaged = read.is_ok() && !pages::is_sound(key, 1, &page);
     is_damaged
         && (crate::upgrade::FIRST_WITH_THESE_ROWS..=FORMAT).any(|format| {
-            page[NUMBER_AT..][..4].copy_from_slice(&format.to_be_bytes());
+            page[FORMAT_AT..][..4].copy_from_slice(&format.to_be_bytes());
             pages::is_sound(key, 1, &page)
         })
+}
+
+/// Whether this first page is certainly not that of the database with that key.
+pub fn is_of_another(page: &Page, checksum_key: u32) -> bool {
+    let [format, key] =
+        [FORMAT_AT, CHECKSUM_KEY_AT].map(|at| u32::from_be_bytes(std::array::from_fn(|nth| page[at + nth])));
+    let has_no_checksums =
+        page.starts_with(b"SQLite") && key == 0 && (1..crate::upgrade::FIRST_WITH_THESE_ROWS).contains(&format);
+    has_no_checksums || key != checksum_key && pages::is_sound(key, 1, page)
 }
 
 pub fn check_format(found: u32) -> Result<()> {

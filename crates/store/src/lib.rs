@@ -4,10 +4,10 @@
 //! | --- | --- |
 //! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
-//! | `commits` | The number of the last commit, which exposes a database that has lost its end, and sums over the log |
+//! | `redo` | The pages that commits have written since the last checkpoint. SQLite's `store.db-wal` is derived from it |
+//! | `commits` | The number of the last commit, which exposes a log that has lost its end |
 //! | `parity` | Sums over the database's pages, which give back bad ones |
 //! | `versions` | The checksums of the pages that were written last, which expose a dropped write |
-//! | `last-writes` | The database's log under a second name |
 //! | `ballast` | Nothing. A plain office gives its room up when the disk is full |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
@@ -16,7 +16,7 @@
 //! | --- | --- |
 //! | `recover`, `commit`, `reader` | Opening a store, changing it and reading it |
 //! | `tables`, `history` | The rows, and the blocks into which settled messages are packed |
-//! | `database` | The SQLite file, and what finds and undoes damage to it |
+//! | `database` | The SQLite file, its redo log, and what finds and undoes damage to it |
 //! | `content` | The file of bodies |
 //! | `cipher`, `clock`, `disk` | Encryption, running time, and who may take the last of the disk |
 //! | `upkeep` | The work between commits |

@@ -11,7 +11,7 @@ pub mod rekey;
 use crate::cipher::DiskKey;
 use crate::content::bodies::{self, Bodies, Extent, StoredContent, space};
 use crate::database::pages::{SUSPECT_MARK, VERSIONS_FILE};
-use crate::database::{self, Database, NewDatabase, Schema, commit_count, for_each, kept_log, parity, sync_folder};
+use crate::database::{self, Database, NewDatabase, Schema, commit_count, for_each, parity, redo, sync_folder};
 use crate::error::unless_damaged;
 use crate::repair::BROKEN_LOG_FILE;
 use crate::upgrade::FIRST_ENCRYPTED;
@@ -29,6 +29,7 @@ use std::path::Path;
 pub const FOLDER: &str = "rebuilt";
 /// A member's database from before its snapshot, until it has the old history again. Its own may be the last good copy.
 pub const FORMER: &str = "former";
+const SECOND_NAME_OF_WAL_IN_FORMAT_7: &str = "last-writes";
 const REPLACED_DATABASE: &str = "store.db.replaced";
 
 pub struct NewStore {
@@ -110,9 +111,11 @@ pub fn resume(dir: &Path) -> Result<()> {
         set_former_aside(dir)?;
         shred(&replaced)?;
         shred(&dir.join(database::LOG_FILE))?;
-        // Not overwritten, since it may name the log that has been set aside.
-        if dir.join(kept_log::FILE).try_exists()? {
-            fs::remove_file(dir.join(kept_log::FILE))?;
+        shred(&dir.join(redo::FILE))?;
+        match dir.join(SECOND_NAME_OF_WAL_IN_FORMAT_7) {
+            // The WAL has been set aside.
+            name if name.metadata().is_ok_and(|file| file.nlink() > 1) => fs::remove_file(name)?,
+            name => shred(&name)?,
         }
         shred(&dir.join(BROKEN_LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
@@ -150,6 +153,8 @@ fn set_former_aside(dir: &Path) -> io::Result<()> {
     let former = dir.join(FORMER);
     if dir.join(FOLDER).join(FORMER).try_exists()? && !former.join(database::FILE).try_exists()? {
         splitmesh_durable::create_folder(&former)?;
+        // It will have no redo log. What a failure costs it, the other members have.
+        let _ = redo::restore(dir).and_then(|()| File::open(dir.join(database::LOG_FILE))?.sync_all());
         for file in [database::LOG_FILE, database::FILE] {
             if dir.join(file).try_exists()? {
                 replace(&former.join(file), &dir.join(file))?;

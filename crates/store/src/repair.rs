@@ -24,7 +24,7 @@ use crate::backup::{Loss, unpack_salvaged, write_rows};
 use crate::content::bodies;
 use crate::database::commit_count::{self, CommitCount};
 use crate::database::pages::SUSPECT_MARK;
-use crate::database::{self, Database, FileId, NewDatabase, kept_log, parity};
+use crate::database::{self, Database, FileId, NewDatabase, parity, redo};
 use crate::error::is_bad_sector;
 use crate::recover::read_live_rows;
 use crate::replica::group_log;
@@ -73,7 +73,7 @@ struct Ties {
 /// the parity. Failing that it is repaired, and failing that opened as it is. Another office's, or one that has lost
 /// its end, is refused.
 pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, opener: Opener) -> Result<Database> {
-    kept_log::take_back_if_deleted(dir, || own_commits(&connect()?, owner))?;
+    redo::restore(dir)?;
     let examine = || {
         let unchecked = connect()?;
         CommitCount::open(dir, own_commits(&unchecked, owner)?)?;
@@ -85,12 +85,13 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
     };
     // No other check reads a free page, and a bad one takes up the parity as any does.
     let is_small = dir.join(database::FILE).metadata()?.len() <= CHECKED_WHOLE;
-    // Only a store that was alone has those.
-    let may_mend = opener != Opener::Member || commit_count::log_sums(dir).is_some();
-    if is_small && may_mend {
-        mend(dir)
-    } else {
-        mend_log(dir)
+    let may_mend = opener != Opener::Member || commit_count::was_alone(dir);
+    if may_mend && (is_small || parity::shows_old_pages(dir)?) {
+        mend(dir);
+    }
+    // Nothing says which they are, so they would not read as damaged.
+    if opener != Opener::Successor && parity::shows_old_pages(dir)? {
+        return Err(Error::damaged(format!("{} (run `splitmesh repair`)", lack_confirmed_writes("some"))));
     }
     let mut examined = examine();
     // A bad first page can pass for that of any format.
@@ -134,15 +135,8 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
 
 /// Undoes the damage that costs nothing. What is left shows when the database is opened.
 pub fn mend(dir: &Path) {
-    mend_log(dir);
     if let Err(error) = parity::mend(dir) {
         tracing::error!(%error, "cannot mend the database");
-    }
-}
-
-fn mend_log(dir: &Path) {
-    if let Err(error) = parity::mend_log(dir).map_err(Into::into).and_then(|_| log::rewrite_if_nothing_is_lost(dir)) {
-        tracing::error!(%error, "cannot mend the database's log");
     }
 }
 
@@ -165,14 +159,12 @@ pub fn repair_as(
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
     }
     let commits = || own_commits(&Database::unlock(database::connect(dir)?, key)?, owner);
-    kept_log::take_back_if_deleted(dir, commits)?;
-    parity::Frames::pad(dir)?;
-    let mended_pages = parity::mend_log(dir)? + parity::mend(dir)?;
+    redo::restore(dir)?;
+    let mended_pages = parity::mend(dir)?;
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
     let repair = || repair_rows(lone_member, dir, owner, key, may_lose_mail);
     let is_behind = || commits().and_then(|commits| Ok(commits < commit_count::counted(dir)?)).unwrap_or(false);
-    let repair_whole = || commits().and_then(|commits| CommitCount::open(dir, commits)).and_then(|_| repair());
-    let repaired = match log::with_every_commit(dir, repair_whole) {
+    let repaired = match commits().and_then(|commits| CommitCount::open(dir, commits)).and_then(|_| repair()) {
         Err(error) if error.is_damage() && is_behind() => log::from_latest_whole_commit(dir, commits, repair)?,
         repaired => repaired?,
     };
@@ -237,8 +229,11 @@ fn refuse_if_behind(totals: &Totals, copy: &Database) -> Result<()> {
 /// A copy would pass their rows for sound. Where they are, they read as damaged.
 fn refuse_old_pages(unchecked: &Database, dir: &Path) -> Result<()> {
     let count = sound_pages::count_old_pages(unchecked, dir)?;
-    let cause = || format!("{count} pages of {} lack confirmed writes, as an old copy of it does", database::FILE);
-    if count > 0 { Err(Error::damaged(cause())) } else { Ok(()) }
+    if count > 0 { Err(Error::damaged(lack_confirmed_writes(count))) } else { Ok(()) }
+}
+
+fn lack_confirmed_writes(count: impl std::fmt::Display) -> String {
+    format!("{count} pages of {} lack confirmed writes, as an old copy of it does", database::FILE)
 }
 
 fn check_pages(db: &Database, dir: &Path, opener: Opener) -> Result<()> {

@@ -11,6 +11,7 @@ mod old_history;
 mod pages;
 mod parity;
 mod reading;
+mod redo;
 mod replacing;
 mod salvage;
 mod upgrade;

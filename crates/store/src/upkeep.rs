@@ -7,6 +7,8 @@ mod ballast;
 mod checkpoint;
 pub mod prune;
 
+pub(crate) use ballast::FILE as BALLAST_FILE;
+
 use crate::{Disk, Result, Store};
 use splitmesh_protocol::{RoomReporter, Time};
 use std::time::{Duration, Instant};

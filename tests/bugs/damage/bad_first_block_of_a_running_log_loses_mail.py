@@ -1,4 +1,4 @@
-"""docs/store.md, "Damage": a start "mends any one bad block of `store.db-wal` from `commits`. That loses nothing".
+"""docs/store.md, "Damage": no bad block of a log loses anything.
 
 Trigger: one bit flips in the header of `store.db-wal` while the office runs. It is then stopped cleanly. It must start,
 and all accepted mail must arrive. --control: it is stopped first, and the same bit flips then.

@@ -4,11 +4,9 @@ body. All of that mail must arrive. --control: no page is bad.
 Nothing says which member will send, so the page is bad at each until the first has read it.
 """
 
-import contextlib
 import os
-import sqlite3
 
-from rig.disks import PAGE, TRAILER, root_page
+from rig.disks import PAGE, TRAILER, database_alone, root_page
 from rig.group import Group
 from rig.office import digest
 from rig.verdict import CONTROL, run, until
@@ -17,7 +15,7 @@ from rig.verdict import CONTROL, run, until
 def leaves(member):
     """Where those of a stopped member's catalog begin."""
     root_page(member, "copies")
-    with contextlib.closing(sqlite3.connect(member.data / "store.db")) as db:
+    with database_alone(member.data / "store.db") as db:
         sql = "SELECT pgoffset FROM dbstat WHERE name = 'copies' AND pagetype = 'leaf' ORDER BY path"
         return [at for (at,) in db.execute(sql)]
 

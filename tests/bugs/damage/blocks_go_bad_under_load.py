@@ -32,7 +32,7 @@ def spoil(offices):
     rng = random.Random(1)
     for _ in range(150):
         office, noise = rng.choice(offices), rng.randbytes(PAGE)
-        block = rng.choice(blocks(office, [rng.choice(["store.db", "store.db-wal"])])[:30])
+        block = rng.choice(blocks(office, [rng.choice(["store.db", "store.db-wal", "redo"])])[:30])
         sound = swap(office, *block, noise)
         time.sleep(0.1)
         # Bad blocks that nothing has met must not gather.

@@ -1,12 +1,10 @@
 """One bit of one old block of history is flipped. Lists of newer mail, and the staff page's inbox, then fail."""
 
-import contextlib
 import os
 import re
-import sqlite3
 import time
 
-from rig.disks import lose_parity
+from rig.disks import database_alone, lose_parity
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until, within
 
@@ -25,8 +23,7 @@ def test():
     a.stop()
     lose_parity(a)
     path = a.data / "store.db"
-    with contextlib.closing(sqlite3.connect(path)) as db:  # Only to find the block, and to have the log copied in.
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with database_alone(path) as db:  # Only to find the block, and to have the log copied in.
         block = db.execute("SELECT row FROM history ORDER BY span").fetchone()[0]
     with open(path, "r+b") as file:
         for found in [] if CONTROL else re.finditer(re.escape(block[:32]), file.read()):

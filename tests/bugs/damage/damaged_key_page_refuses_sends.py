@@ -1,13 +1,11 @@
 """One sector of the table of idempotency keys is zeroed. The office starts, and refuses every keyed send for good."""
 
 import collections
-import contextlib
 import json
 import os
-import sqlite3
 import time
 
-from rig.disks import lose_parity
+from rig.disks import database_alone, lose_parity
 from rig.network import Network
 from rig.program import cli
 from rig.verdict import CONTROL, need, run, until
@@ -25,8 +23,7 @@ def test():
     a.stop()
     lose_parity(a)
     path = a.data / "store.db"
-    with contextlib.closing(sqlite3.connect(path)) as db:  # Only to find the page, and to have the log copied in.
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with database_alone(path) as db:  # Only to find the page, and to have the log copied in.
         at = (db.execute("SELECT rootpage FROM sqlite_master WHERE name = 'keys'").fetchone()[0] - 1) * db.execute(
             "PRAGMA page_size"
         ).fetchone()[0]

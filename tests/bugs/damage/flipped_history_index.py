@@ -1,10 +1,8 @@
 """One bit flips in the index of an office's packed history, which has no checksum. --control: none does."""
 
-import contextlib
-import sqlite3
 import time
 
-from rig.disks import lose_parity
+from rig.disks import database_alone, lose_parity
 from rig.network import Network
 from rig.verdict import CONTROL, need, run
 
@@ -17,7 +15,7 @@ def test():
     time.sleep(1)
     a.stop()
     lose_parity(a)
-    with contextlib.closing(sqlite3.connect(a.data / "store.db")) as db, db:
+    with database_alone(a.data / "store.db") as db, db:
         first = db.execute("SELECT recipient, ord FROM history_index ORDER BY ord").fetchone()
         need(first, "nothing was packed")
         flipped = first[0] ^ (not CONTROL)

@@ -1,9 +1,11 @@
-"""An office is killed while it copies `store.db-wal` into its database, and somebody deletes that log. It must start,
-with its mail and their keys. --control: the log stays.
+"""An office is killed while it copies `store.db-wal` into its database, and somebody deletes that file or `redo`.
+It must start, with its mail and their keys. --control: the log stays.
 """
 
+import itertools
+
 from rig.disks import faulty
-from rig.keeping import starts
+from rig.keeping import LOGS, starts
 from rig.network import Network
 from rig.verdict import CONTROL, run, until
 
@@ -19,12 +21,12 @@ def test():
             sent.append((id, body))
         return sender.is_dead()
 
-    for page in range(2, 9):
+    for page, log in itertools.product(range(2, 9), LOGS):
         sender.stop()
         sender.launch(**faulty(sender.data, at=page, kind="kill", only=f"write {sender.data}/store.db\n"))
         until(dies_of_a_send, 60, "it makes no checkpoint", 0.01)
         if not CONTROL:
-            (sender.data / "store.db-wal").unlink()
+            (sender.data / log).unlink()
         if not starts(sender):
             return f"it does not start: {sender.last_words()}"
         if any(sender.insist(recipient, body) != id for id, body in sent):

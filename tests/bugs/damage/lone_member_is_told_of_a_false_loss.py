@@ -1,10 +1,11 @@
 """docs/store.md: "If `repair` would lose mail, it counts that and changes nothing until you add `--lose-mail`."
 
-Trigger: a lone member is killed and loses `store.db-wal`. Its group's log still has every write, so `repair` must not
+Trigger: a lone member is killed and loses both logs. Its group's log still has every write, so `repair` must not
 say that mail has to be given up. --control: the log is kept.
 """
 
 from rig.group import Group
+from rig.keeping import empty_logs
 from rig.program import must
 from rig.verdict import CONTROL, need, run
 
@@ -22,7 +23,7 @@ def test():
     id = hub.insist(field, b"the last write")
     hub.kill()
     if not CONTROL:
-        (hub.data / "store.db-wal").write_bytes(b"")
+        empty_logs(hub)
     if hub.cli("repair", show=True).returncode == 0:
         return None
     said = must("repair", "--dir", hub.dir, "--lose-mail")

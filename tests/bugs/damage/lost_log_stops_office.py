@@ -1,4 +1,4 @@
-"""A killed office of one machine loses `store.db-wal`, which had the only record of an accepted message. It could
+"""A killed office of one machine loses both its logs, which had the only record of an accepted message. It could
 neither deliver nor report that one, so a start and `repair` must refuse, and say how to go on. After `repair
 --lose-mail` it must read as lost. The earlier mail must arrive, and so must a repeat of the lost send, once. An office
 that has been stopped must lose nothing with its log.
@@ -6,7 +6,7 @@ that has been stopped must lose nothing with its log.
 --control: the log is kept.
 """
 
-from rig.keeping import starts
+from rig.keeping import LOGS, empty_logs, starts
 from rig.network import Network
 from rig.verdict import CONTROL, run, within
 
@@ -22,23 +22,23 @@ def wrong_refusal(office):
         return "a refusal has changed the store"
 
 
-def delete(log):
-    log.unlink()
-    log.with_name("last-writes").unlink()
+def delete_logs(office):
+    for name in LOGS:
+        (office.data / name).unlink()
 
 
 def test():
     net = Network(3, 48)
     net.ready()
     recipient, *senders = net.offices
-    for sender, lose in zip(senders, [delete, lambda log: log.write_bytes(b"")], strict=True):
+    for sender, lose in zip(senders, [delete_logs, empty_logs], strict=True):
         recipient.stop()
         sender.insist(recipient, b"earlier")
         sender.restart()
         later = sender.insist(recipient, b"later")
         sender.kill()
         if not CONTROL:
-            lose(sender.data / "store.db-wal")
+            lose(sender)
             if wrong := wrong_refusal(sender):
                 return wrong
             if "Gave up 1 sent" not in sender.cli("repair", "--lose-mail", show=True).out:
@@ -49,7 +49,7 @@ def test():
         ids = [sender.insist(recipient, body) for body in (b"earlier", b"later", b"last")]
         sender.stop()
         if not CONTROL:
-            lose(sender.data / "store.db-wal")
+            lose(sender)
         if not starts(sender):
             return f"a log that held nothing new is missed: {sender.last_words()}"
         recipient.start()

@@ -2,9 +2,7 @@
 the send is repeated with `Recipient-Id`. It may fail, but other mail must go on. --control: no bit flips.
 """
 
-import contextlib
-import sqlite3
-
+from rig.disks import database_alone
 from rig.group import Group
 from rig.verdict import CONTROL, need, run, say, until, within
 
@@ -22,7 +20,7 @@ def test():
 
     need(send()[0] == 202, "no send")
     one.stop()
-    with contextlib.closing(sqlite3.connect(one.data / "store.db")) as db, db:
+    with database_alone(one.data / "store.db") as db, db:
         ((row,),) = db.execute("SELECT row FROM keys")
         db.execute("UPDATE keys SET row = ?", [row[:-1] + bytes([row[-1] ^ (not CONTROL)])])
     one.start()

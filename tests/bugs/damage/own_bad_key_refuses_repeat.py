@@ -2,10 +2,9 @@
 repeated there with `Recipient-Id`, and after a 503 at the next member. It must get its id. --control: none is down.
 """
 
-import contextlib
 import json
-import sqlite3
 
+from rig.disks import database_alone
 from rig.group import Group
 from rig.verdict import CONTROL, need, run, say, until
 
@@ -18,7 +17,7 @@ def test():
     status, first = one.send_unchecked(away, b"old")
     need(status == 202, "no send")
     one.stop()
-    with contextlib.closing(sqlite3.connect(one.data / "store.db")) as db, db:
+    with database_alone(one.data / "store.db") as db, db:
         ((row,),) = db.execute("SELECT row FROM keys")
         db.execute("UPDATE keys SET row = ?", [row[:-1] + bytes([row[-1] ^ 1])])
     one.start()

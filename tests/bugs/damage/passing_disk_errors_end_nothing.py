@@ -4,6 +4,7 @@ exit, and must come back with all the mail (P125).
 --control: nothing fails.
 """
 
+import itertools
 import os
 import time
 
@@ -28,11 +29,12 @@ def test():
         return "a read error that passed made it copy its database afresh"
 
     flag, sent = net.home / "failing", {}
-    member.stop()
-    member.start(**faulty(member.data, **{"while": flag, "only": f"sync {member.data}/store.db"}))
-    net.healthy()
     # A sync follows each send within half a second.
-    for _ in range(3):
+    for file, turn in itertools.product(["redo", "store.db"], range(3)):
+        if turn == 0:
+            member.stop()
+            member.start(**faulty(member.data, **{"while": flag, "only": f"sync {member.data}/{file}"}))
+            net.healthy()
         body = os.urandom(1000)
         sent[member.insist(away, body)] = digest(body)
         if not CONTROL:

@@ -2,10 +2,7 @@
 keep all other mail, and have each loss reported to its sender. --control: no page goes bad.
 """
 
-import contextlib
-import sqlite3
-
-from rig.disks import lose_parity, root_page, zero_database
+from rig.disks import database_alone, lose_parity, root_page, zero_database
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until, within
 
@@ -15,7 +12,7 @@ COUNT = 300
 def middle_leaf(office, table):
     """Where it begins, and how many rows it has."""
     root_page(office, table)
-    with contextlib.closing(sqlite3.connect(office.data / "store.db")) as db:
+    with database_alone(office.data / "store.db") as db:
         sql = "SELECT pgoffset, ncell FROM dbstat WHERE name = ? AND pagetype = 'leaf' ORDER BY path"
         leaves = db.execute(sql, [table]).fetchall()
     return leaves[len(leaves) // 2]

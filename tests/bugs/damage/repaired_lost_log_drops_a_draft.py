@@ -1,4 +1,4 @@
-"""docs/promises.md: after a lost `store.db-wal`, "`repair --lose-mail` goes on without those writes". docs/store.md: if
+"""docs/promises.md: after both logs are lost, "`repair --lose-mail` goes on without those writes". docs/store.md: if
 `repair` would lose mail, "it counts that".
 
 Trigger: an older draft gets one more letter. The office is killed within 5 s, loses its log and is repaired. Either
@@ -6,6 +6,7 @@ version must then be there, or `repair` must count the draft. --control: the log
 """
 
 from rig import mail
+from rig.keeping import empty_logs
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until
 
@@ -25,7 +26,7 @@ def test():
     until(lambda: sealed not in (a.data / "bodies").read_bytes(), 30, "the first version is not erased")
     a.kill()
     if not CONTROL:
-        (a.data / "store.db-wal").write_bytes(b"")
+        empty_logs(a)
     repair = a.cli("repair", "--lose-mail", show=True)
     need(repair.returncode == 0 and (CONTROL or "are lost" in repair.out), "no write was lost, or the repair failed")
     a.start()

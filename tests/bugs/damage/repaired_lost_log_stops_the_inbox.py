@@ -1,10 +1,11 @@
-"""docs/promises.md: after a lost `store.db-wal`, "`repair --lose-mail` goes on without those writes". The command says
+"""docs/promises.md: after both logs are lost, "`repair --lose-mail` goes on without those writes". The command says
 that the office "goes on as after a restore", and that "collected mail may come again".
 
 Trigger: an office collects one message, and its sender hears of that. It is killed within 5 s, loses its log and is
 repaired. The reader of docs/api.md must then get the other mail. --control: the log is kept.
 """
 
+from rig.keeping import empty_logs
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, say, until, within
 
@@ -23,7 +24,7 @@ def test():
     until(lambda: (a.data / "bodies").read_bytes() != before, 30, "its body is not erased")
     a.kill()
     if not CONTROL:
-        (a.data / "store.db-wal").write_bytes(b"")
+        empty_logs(a)
     repair = a.cli("repair", "--lose-mail", show=True)
     need(repair.returncode == 0 and (CONTROL or "are lost" in repair.out), "no write was lost, or the repair failed")
     a.start()

@@ -3,12 +3,10 @@
 Two more sends are accepted, and the power fails. --control: no read error.
 """
 
-import contextlib
-import sqlite3
 import time
 from pathlib import Path
 
-from rig.disks import bad_sector, compiled
+from rig.disks import bad_sector, compiled, database_alone
 from rig.group import Group
 from rig.power import Disk
 from rig.verdict import CONTROL, need, run, say, until
@@ -23,7 +21,8 @@ SLOW = r"""
 static int slowly(int fd, const char *call) {
     char link[64], path[512] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, 511) > 0 && strstr(path, "store.db") && !access("slow", F_OK)) sleep(2);
+    if (readlink(link, path, 511) > 0 && (strstr(path, "store.db") || strstr(path, "/redo")) && !access("slow", F_OK))
+        sleep(2);
     return ((int (*)(int))dlsym(RTLD_NEXT, call))(fd);
 }
 int fsync(int fd) { return slowly(fd, "fsync"); }
@@ -32,8 +31,7 @@ int fdatasync(int fd) { return slowly(fd, "fdatasync"); }
 
 
 def leaf_of_keys(member):
-    with contextlib.closing(sqlite3.connect(member.data / "store.db")) as db:
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with database_alone(member.data / "store.db") as db:
         leaves = db.execute(
             "SELECT pgoffset FROM dbstat WHERE name = 'keys_by_prefix' AND pagetype = 'leaf'"
         ).fetchall()

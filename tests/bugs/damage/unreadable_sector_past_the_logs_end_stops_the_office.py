@@ -1,4 +1,4 @@
-"""docs/store.md, "Damage": a start "mends any one bad block of `store.db-wal`".
+"""docs/store.md, "Damage": no bad block of a log loses anything.
 
 Trigger: the sector of `store.db-wal` after its last commit cannot be read. It holds nothing that is in use. The office
 must start, and its queued mail must arrive. --control: every sector can be read.

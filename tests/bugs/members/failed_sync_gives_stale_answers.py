@@ -1,7 +1,7 @@
 """docs/promises.md: the promises hold when "a sync or read fails". docs/members.md: "an idempotency key holds at every
 member", and tokens "hold at all of them at once". docs/api.md: collected mail is not listed.
 
-One sync of one member's `store.db-wal` fails, and the kernel drops the pages that it had to write. Just before, another
+One sync of one member's `redo` fails, and the kernel drops the pages that it had to write. Just before, another
 member has accepted a note, collected one or revoked a token. The member may give an error, but must not deny any of
 that.
 
@@ -80,7 +80,7 @@ def test():
             link.connect()
         failures = failing.said("tries a new start")
         if not CONTROL:
-            fail_sync(failing, "store.db-wal")
+            fail_sync(failing, "redo")
             if not within(lambda flag=flag: not flag.exists(), 1, 0):
                 flag.unlink(missing_ok=True)
                 continue

@@ -5,13 +5,11 @@ three members, and all is green. A client then repeats one send under its key, w
 --cancel: the client cancels that old message instead.
 """
 
-import contextlib
 import os
-import sqlite3
 import sys
 import time
 
-from rig.disks import lose_parity, zero_database
+from rig.disks import database_alone, lose_parity, zero_database
 from rig.group import Group
 from rig.office import digest
 from rig.verdict import CONTROL, need, run, say, within
@@ -20,8 +18,7 @@ from rig.verdict import CONTROL, need, run, say, within
 def damage(office):
     lose_parity(office)
     path = office.data / "store.db"
-    with contextlib.closing(sqlite3.connect(path)) as db:
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with database_alone(path) as db:
         block = db.execute("SELECT row FROM history WHERE span = 0").fetchone()[0]
         key = db.execute("SELECT row FROM keys WHERE ord = 60").fetchone()[0]
     stored = path.read_bytes()

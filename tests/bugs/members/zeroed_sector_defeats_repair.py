@@ -7,11 +7,9 @@ serve, and the notes on other pages must arrive.
 --control: each of those pages has one flipped bit.
 """
 
-import contextlib
-import sqlite3
 import struct
 
-from rig.disks import PAGE, flip, root_page, zero_database
+from rig.disks import PAGE, database_alone, flip, root_page, zero_database
 from rig.group import Group
 from rig.office import digest
 from rig.replicas import one_line
@@ -24,7 +22,7 @@ def pages_of_one_stripe(office):
     root = (office.data / "store.db").read_bytes()[at : at + PAGE]
     need(root[0] == 5, "`sent` has one page")
     cells = struct.unpack_from(f">{int.from_bytes(root[3:5], 'big')}H", root, 12)
-    with contextlib.closing(sqlite3.connect(office.data / "store.db")) as db:
+    with database_alone(office.data / "store.db") as db:
         indexes = [page for (page,) in db.execute("SELECT rootpage FROM sqlite_master WHERE type = 'index'")]
     for leaf in (int.from_bytes(root[cell : cell + 4], "big") for cell in cells):
         if len(others := [page for page in indexes if page % 4 == leaf % 4 and page != 5]) >= 2:

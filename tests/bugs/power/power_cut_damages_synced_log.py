@@ -1,4 +1,4 @@
-"""A power cut also zeroes a block of store.db-wal that had been synced, five messages before its end.
+"""A power cut also zeroes a block of `redo` that had been synced, five messages before its end.
 
 --control: it damages nothing.
 """
@@ -19,12 +19,12 @@ def test():
     office.start(**disk.env())
     office.ready()
     accepted = [office.send(away, os.urandom(500)) for _ in range(5)]
-    before = (office.data / "store.db-wal").read_bytes()
+    before = (office.data / "redo").read_bytes()
     accepted += [office.send(away, os.urandom(500)) for _ in range(5)]
     office.kill()
 
     def content(name, synced, _):
-        if name != "store.db-wal" or CONTROL:
+        if name != "redo" or CONTROL:
             return synced
         at = next(at for at in range(0, len(synced), 4096) if before[at : at + 4096] != synced[at : at + 4096])
         return synced[:at] + bytes(4096) + synced[at + 4096 :]

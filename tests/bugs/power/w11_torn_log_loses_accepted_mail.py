@@ -1,4 +1,4 @@
-"""A power cut tears the one block of store.db-wal that was being written, and mail that had got 202 is gone with no
+"""A power cut tears the one block of `redo` that was being written, and mail that had got 202 is gone with no
 sign (W11).
 
 The office is killed at a sync of its log, for a send that was never answered. The only damage is to a 4 KiB block
@@ -23,7 +23,7 @@ def test():
     for cut in range(6):
         office.stop()
         disk = Disk(office.dir)
-        office.start(**disk.env(at=25 + cut, kind="kill", only=f"sync {office.dir}/data/store.db-wal"))
+        office.start(**disk.env(at=25 + cut, kind="kill", only=f"sync {office.dir}/data/redo"))
         for _ in range(200):
             status, reply = office.call("POST", f"/v1/messages?to={away.name}", os.urandom(500))
             if status != 202:
@@ -35,7 +35,7 @@ def test():
         def content(name, synced, written):
             old = synced.ljust(len(written), b"\0")
             changed = [at for at in range(0, len(written), 4096) if old[at : at + 4096] != written[at : at + 4096]]
-            if name != "store.db-wal" or CONTROL or not changed:
+            if name != "redo" or CONTROL or not changed:
                 return synced
             return synced[: changed[0]] + bytes(4096) + synced[changed[0] + 4096 :]
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from .disks import PAGE, library
 
 KINDS = ["flipped", "zeroed", "unreadable for a while", "unreadable"]
-DATABASE_FILES = ["store.db", "store.db-wal", "commits", "parity"]
+DATABASE_FILES = ["store.db", "store.db-wal", "redo", "commits", "parity"]
 
 
 def fit_bad_blocks(*nodes):

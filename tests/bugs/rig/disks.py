@@ -69,10 +69,18 @@ def flip(node, at, name="bodies"):
             os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 1]), place)
 
 
+@contextlib.contextmanager
+def database_alone(path):
+    """Opens a stopped node's `store.db`, which then has every page's only copy: its logs are copied in and emptied."""
+    with contextlib.closing(sqlite3.connect(path)) as db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        path.with_name("redo").unlink(missing_ok=True)
+        yield db
+
+
 def root_page(node, tree):
     """Where a table or an index begins in a stopped node's `store.db`, into which this copies the log."""
-    with contextlib.closing(sqlite3.connect(node.data / "store.db")) as db:
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with database_alone(node.data / "store.db") as db:
         (root,) = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [tree]).fetchone()
         return (root - 1) * db.execute("PRAGMA page_size").fetchone()[0]
 
@@ -94,8 +102,7 @@ def seal_page(data, at):
 def change_sealed(data, sql):
     """Changes the database in a stopped office's `data`, and seals the pages that this writes."""
     path = Path(data, "store.db")
-    with contextlib.closing(sqlite3.connect(path)) as db, db:
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with database_alone(path) as db, db:
         before = path.read_bytes()
         db.execute(sql)
     after = path.read_bytes()

@@ -3,7 +3,10 @@
 --control: the disk refuses one write, and takes those after it.
 """
 
+import itertools
+
 from rig.disks import faulty, roll_back, snapshot
+from rig.keeping import LOGS
 from rig.network import Network
 from rig.office import digest
 from rig.verdict import CONTROL, need, run, until
@@ -15,9 +18,9 @@ def test():
     b.stop()
     a.stop()
     old = snapshot(a)
-    env = faulty(a.data, only=f"write {a.data}/store.db-wal\n", kind="enospc" if CONTROL else "enospc+")
     refusals = 0
-    for at in range(1, 150, 3):
+    for log, at in itertools.product(LOGS, range(1, 150, 3)):
+        env = faulty(a.data, only=f"write {a.data}/{log}\n", kind="enospc" if CONTROL else "enospc+")
         roll_back(a, old)
         a.launch(**env, FAULT_AT=str(at))
         until(lambda: a.serves() or a.is_dead(), 60, "no start")

@@ -113,7 +113,7 @@ impl Holding {
     }
 
     /// Space that was freed before `sync` began is reused once it has ended well.
-    pub fn around_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    pub fn around_sync<E>(&self, sync: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
         self.send(Work::BeforeSync);
         sync().inspect(|()| self.send(Work::AfterSync))
     }

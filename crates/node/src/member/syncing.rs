@@ -27,6 +27,7 @@ impl Syncing {
                         let checkpoints = &mut *shared.store.checkpoints.lock();
                         checkpoints.durable.clone_from(&checkpoints.applied);
                     }
+                    Err(error) if error.is_postponed() && !is_last => {}
                     Err(error) => return drop(store_thread.send(Work::Fail(error))),
                     Ok(()) if is_last => return,
                     Ok(()) => {}

@@ -49,7 +49,7 @@ fn an_office_does_not_start_twice_or_on_a_cut_store() {
     assert!(office::run_with(office.dir.path(), Tcp::new(None).unwrap()).is_err());
     office.stop();
     fs::write(office.data().join("store.db"), before).unwrap();
-    fs::write(office.data().join("store.db-wal"), b"").unwrap();
+    ["store.db-wal", "redo"].iter().for_each(|log| fs::write(office.data().join(log), b"").unwrap());
     let refusal = format!("{:#}", office.start().unwrap_err());
     assert!(refusal.contains("cut short") && refusal.contains("restore a backup"), "{refusal}");
     assert!(office.has_content_on_disk());

@@ -6,7 +6,7 @@ use crate::on_faulty_disk;
 use std::os::unix::fs::FileExt;
 
 const BODIES: &str = "bodies";
-const LOG: &str = "store.db-wal";
+const LOG: &str = "redo";
 
 /// The sync of the log fails for the first commit that has a body, and from then on the log takes nothing.
 fn fail_the_log_after_a_body(disk: &Disk, verdict: Verdict) {

@@ -66,7 +66,10 @@ fn an_upgrade_that_fails_or_is_cut_off_at_any_call_loses_nothing() {
             assert!(!(is_old_usable && dir.join("rebuilt/store.db").exists()), "{fixture}: call {nth}");
             assert!(contents(&dir) == whole, "{fixture}: call {nth}, {verdict:?}, crash: {is_crash}");
             let files = std::fs::read_dir(&dir).unwrap().map(|file| file.unwrap().file_name());
-            assert_eq!(files.filter(|name| name != "parity" && name != "last-writes").count(), released::FILES.len());
+            assert_eq!(
+                files.filter(|name| !["parity", "redo", "versions"].contains(&name.to_str().unwrap())).count(),
+                released::FILES.len()
+            );
             disk.failures() > 0
         };
         let calls =

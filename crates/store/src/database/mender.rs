@@ -1,10 +1,13 @@
-//! Undoes damage under a running store. Every connection of the process tells it
-//! what it writes to the log, and asks it before it believes a bad read. So the sums never take in what has gone bad, and
-//! no caller meets damage that they can mend. See journal/mending-while-running.md.
+//! Keeps a running store's redo log and parity. Every connection of the process tells it what it writes to the WAL, has it
+//! flush where SQLite would sync, and asks it before it believes a bad read. So neither takes in what has gone bad, and no
+//! caller meets damage that they can mend. See journal/mending-while-running.md.
 
 use super::Database;
-use super::pages::{Outcome, Page, Written};
-use super::parity::{Image, Parity, SummedLog};
+use super::commit_count::Standing;
+use super::pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, Outcome, Page, VERSIONS_FILE, Written};
+use super::parity::{Image, Parity};
+use super::redo::Redo;
+use super::wal::{self, Wal};
 use crate::{Result, database};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -17,28 +20,45 @@ use std::sync::{Arc, Weak};
 static MENDERS: Mutex<BTreeMap<PathBuf, Weak<Mender>>> = Mutex::new(BTreeMap::new());
 
 pub struct Mender {
-    dir: PathBuf,
     checksum_key: u32,
-    /// It stays open without the sums too, since closing it would end SQLite's locks.
-    image: Image,
-    sums: Mutex<Option<Box<Sums>>>,
+    files: Mutex<Box<Files>>,
+    /// Held through a flush, and taken before `files`. A member's commits go on meanwhile.
+    flushing: Mutex<()>,
     /// Held through the work of a member's syncer.
     is_alone: Mutex<bool>,
     mends_reads: AtomicBool,
 }
 
-struct Sums {
-    log: SummedLog,
+struct Files {
+    wal: Wal,
+    redo: Redo,
     parity: Parity,
 }
 
 impl Mender {
-    /// It has no sums yet, and must outlive the connection.
+    /// It must outlive the connection, since closing the database's file would end SQLite's locks.
+    ///
+    /// The last incarnation may have left a commit whose flush never came or failed, and this one is about to act on it.
+    /// So the WAL is made durable, and stands in while the redo log is written again.
     pub fn register(dir: &Path, db: &Database) -> Result<Arc<Self>> {
-        let (dir, checksum_key, image) = (dir.canonicalize()?, database::checksum_key(db)?, Image::open(dir)?);
-        let image = image.knowing(Written::of(&dir, Some(checksum_key)));
-        let (sums, is_alone, mends_reads) = Default::default();
-        let mender = Arc::new(Self { dir: dir.clone(), checksum_key, image, sums, is_alone, mends_reads });
+        let (dir, checksum_key) = (dir.canonicalize()?, database::checksum_key(db)?);
+        let wal = Wal::read(&dir, |_, _, _| true)?;
+        if wal.committed().len() as u64 != db.log_frames()? {
+            return Err(io::Error::other(format!("{} has not read the same twice", database::LOG_FILE)).into());
+        }
+        wal.make_durable()?;
+        [super::redo::FILE, VERSIONS_FILE]
+            .iter()
+            .try_for_each(|name| database::open_private(&dir.join(name)).map(drop))?;
+        database::sync_folder(&dir)?;
+        let redo = Redo::open(&dir, checksum_key, &wal)?;
+        let image = Image::open(&dir)?.knowing(Written::of(&dir, Some(checksum_key)));
+        let parity = Parity::open(&dir, image, checksum_key, wal.commits());
+        let (flushing, is_alone, mends_reads) = Default::default();
+        let files = Mutex::new(Box::new(Files { wal, redo, parity }));
+        let mender = Arc::new(Self { checksum_key, files, flushing, is_alone, mends_reads });
+        // An office must start on a full disk, or nobody could collect the mail that fills it. The next flush makes up for it.
+        mender.flush().or_else(|error| if error.is_lack_of_room() { Ok(()) } else { Err(error) })?;
         let mut menders = MENDERS.lock();
         menders.retain(|_, mender| mender.strong_count() > 0);
         menders.insert(dir, Arc::downgrade(&mender));
@@ -49,16 +69,14 @@ impl Mender {
         MENDERS.lock().get(dir)?.upgrade()
     }
 
-    /// Gives the pages of the schema and the keyring, if they are sound.
-    pub fn keep_sums(&self, db: &Database, is_alone: bool) -> Result<Option<[Page; 2]>> {
+    pub fn set_alone(&self, is_alone: bool) {
         *self.is_alone.lock() = is_alone;
         self.mends_reads.store(is_alone, Relaxed);
-        if self.sums.lock().is_none() {
-            let log = SummedLog::open(&self.dir, db.log_frames()?)?;
-            let parity = Parity::open(&self.dir, self.image.clone(), self.checksum_key, &log);
-            *self.sums.lock() = Some(Box::new(Sums { log, parity }));
-        }
-        Ok(self.sums.lock().as_ref().and_then(|sums| sums.parity.first_pages()))
+    }
+
+    /// Those of the schema and the keyring, if they are sound.
+    pub fn first_pages(&self) -> Option<[Page; 2]> {
+        self.files.lock().parity.first_pages()
     }
 
     /// A member with company copies another's database if it can, since its commits would wait while it mends.
@@ -66,46 +84,72 @@ impl Mender {
         self.mends_reads.store(true, Relaxed);
     }
 
-    #[cfg(test)]
-    pub fn end_sums(&self) {
-        *self.sums.lock() = None;
-    }
-
     pub fn unless_alone<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
         let is_alone = self.is_alone.lock();
         (!*is_alone).then(work)
     }
 
-    /// `bytes` are the log's header, or whole frames.
-    pub fn write_log(&self, bytes: &[u8], offset: u64, write: impl FnOnce() -> Outcome) -> Outcome {
-        let mut sums = self.sums.lock();
-        let Some(Sums { log, parity }) = sums.as_deref_mut() else { return write() };
+    /// `bytes` are the WAL's header, or whole frames. At its start, anything but a header empties it.
+    pub fn write_wal(&self, bytes: &[u8], offset: u64, write: impl FnOnce() -> Outcome) -> Outcome {
+        let Files { wal, redo, parity } = &mut **self.files.lock();
         if offset == 0 {
-            parity.end_log(log);
+            parity.end_generation(wal.commits());
+            wal.begin_generation(bytes.try_into().unwrap_or_default());
+            redo.begin_generation(wal);
+            return write();
         }
-        log.write(bytes, offset, write)
+        let first = (offset - LOG_HEADER_BYTES) / FRAME_BYTES as u64;
+        wal.forget_from(first);
+        redo.make_room_for(first..first + (bytes.len() / FRAME_BYTES) as u64)
+            .map_err(|error| Failure::of_write(&error))?;
+        write().inspect(|()| wal.add(bytes))
     }
 
-    /// Shows the log's sums as of the last commit.
-    pub fn with_log<T>(&self, db: &Database, look: impl FnOnce(&SummedLog) -> T) -> Result<Option<T>> {
-        let (frames, mut sums) = (db.log_frames()?, self.sums.lock());
-        Ok(sums.as_mut().map(|sums| sums.log.commit(frames).map(|()| look(&sums.log))).transpose()?)
+    /// If it succeeds, every commit from before the call is durable.
+    pub fn flush(&self) -> Result<()> {
+        let _flushing = self.flushing.lock();
+        let flush = {
+            let Files { wal, redo, .. } = &mut **self.files.lock();
+            redo.begin_flush(wal)
+        };
+        flush.map_or(Ok(()), |flush| flush.run().map(|end| self.files.lock().redo.end_flush(&flush, end)))
     }
 
-    /// Has the parity take in all that has been committed. A checkpoint after a failure would leave it behind.
-    pub fn cover(&self, db: &Database) -> Result<()> {
-        let salt = self.sums.lock().as_ref().map(|sums| sums.log.sums().salt());
-        let (frames, mut sums) = (db.log_frames()?, self.sums.lock());
-        let Some(Sums { log, parity }) = sums.as_deref_mut() else { return Ok(()) };
-        if salt != Some(log.sums().salt()) {
-            return Err(io::Error::other("another thread has started the log afresh").into());
-        }
-        log.commit(frames)?;
-        Ok(parity.cover(log)?)
+    /// SQLite rolls back a commit whose flush has failed.
+    pub fn forget_last_commit(&self) {
+        self.files.lock().wal.forget_last_commit();
+    }
+
+    /// Takes a failed commit out of both files, and needs no room for that.
+    pub fn cut_failed_commit(&self) -> Result<()> {
+        self.flush()?;
+        let Files { wal, redo, .. } = &mut **self.files.lock();
+        wal.file.set_len(wal.file.metadata()?.len().min(wal::offset_of(wal.committed().len() as u64)))?;
+        wal.file.sync_all()?;
+        Ok(redo.cut_unused()?)
+    }
+
+    /// Beyond the last commit, both files have the pages of earlier generations.
+    pub fn zero_unused(&self) -> Result<()> {
+        self.flush()?;
+        let Files { wal, redo, .. } = &**self.files.lock();
+        wal::zero_from(&wal.file, wal::offset_of(wal.committed().len() as u64))?;
+        Ok(redo.zero_unused()?)
+    }
+
+    pub fn standing(&self) -> Standing {
+        let Files { redo, parity, .. } = &**self.files.lock();
+        Standing { position: redo.position, parity_turn: parity.turn_if_current() }
+    }
+
+    /// Has the parity take in all that has been flushed. A checkpoint after a failure would leave it behind.
+    pub fn cover(&self) -> Result<()> {
+        let Files { wal, redo, parity } = &mut **self.files.lock();
+        Ok(parity.cover(redo.flushed(wal), || redo.mend(wal))?)
     }
 
     pub fn note_copied(&self, number: u32) {
-        self.sums.lock().iter_mut().for_each(|sums| sums.parity.note_copied(number));
+        self.files.lock().parity.note_copied(number);
     }
 
     /// For a connection that has failed to open. Says whether to try again.
@@ -113,16 +157,14 @@ impl Mender {
         Self::of(&dir.canonicalize()?).map_or(Ok(false), |mender| mender.mend(mender.checksum_key, Some(1)))
     }
 
-    /// For a bad page of the database with that key, or of its log if it has no number. Says whether to read it again.
+    /// For a bad page of the database with that key, or of its WAL if it has no number. Says whether to read it again.
     /// An error leaves open whether it can be mended.
     pub fn mend(&self, key: u32, number: Option<u32>) -> io::Result<bool> {
-        let mut sums = self.sums.lock();
-        let Some(Sums { log, parity }) =
-            sums.as_deref_mut().filter(|_| key == self.checksum_key && self.mends_reads.load(Relaxed))
-        else {
+        if key != self.checksum_key || !self.mends_reads.load(Relaxed) {
             return Ok(false);
-        };
-        log.mend()?;
+        }
+        let Files { wal, redo, parity } = &mut **self.files.lock();
+        redo.mend(wal)?;
         number.map_or(Ok(()), |number| parity.mend_page(number)).map(|()| true)
     }
 }

@@ -8,13 +8,14 @@ mod versions;
 mod vfs;
 mod written;
 
-pub use versions::FILE as VERSIONS_FILE;
-pub use vfs::{reserve_room_for_checksums, vfs_name};
+pub use versions::{FILE as VERSIONS_FILE, read as recorded_versions};
+pub use vfs::{read_first_page, reserve_room_for_checksums, vfs_name};
 pub use written::Written;
 
 use super::mender::Mender;
 use crate::content::bad_sectors;
-use crate::database;
+use crate::error::is_lack_of_room;
+use crate::{Error, database};
 use rusqlite::ffi;
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -67,6 +68,16 @@ impl Failure {
         LAST_FAILURE.take()
     }
 
+    /// Notes one of our own calls as if it were SQLite's, and gives the code for it.
+    pub fn of_write(error: &io::Error) -> c_int {
+        Self::note(error, false);
+        if is_lack_of_room(error) { ffi::SQLITE_FULL } else { ffi::SQLITE_IOERR_WRITE }
+    }
+
+    fn note(error: &io::Error, is_of_sync: bool) {
+        LAST_FAILURE.set(Some(Self { errno: error.raw_os_error().unwrap_or(libc::EAGAIN), is_of_sync }));
+    }
+
     pub fn cause(self) -> io::Error {
         io::Error::from_raw_os_error(self.errno)
     }
@@ -111,7 +122,7 @@ fn ends_a_commit(frame: &[u8; FRAME_BYTES]) -> bool {
 
 fn write_log(dir: &Path, bytes: &[u8], offset: u64, write: impl FnOnce() -> Outcome) -> Outcome {
     match Mender::of(dir) {
-        Some(mender) => mender.write_log(bytes, offset, write),
+        Some(mender) => mender.write_wal(bytes, offset, write),
         None => write(),
     }
 }
@@ -130,10 +141,8 @@ struct PageFile {
     assembling: Option<(u64, usize)>,
     /// Whole frames that wait for the rest of their commit, after the offset of the first.
     unwritten: (u64, Vec<u8>),
-    /// The flags of a sync that SQLite asked for between two of those parts.
-    deferred_sync: Option<c_int>,
-    /// Only the one connection that writes the log can know.
-    is_log_synced: Option<bool>,
+    /// It has written a commit since SQLite last asked for a sync.
+    has_new_commit: bool,
     checkpoint: Checkpoint,
 }
 
@@ -158,8 +167,7 @@ impl PageFile {
             frame,
             assembling: None,
             unwritten: Default::default(),
-            deferred_sync: None,
-            is_log_synced: None,
+            has_new_commit: false,
             checkpoint,
         }
     }
@@ -195,8 +203,7 @@ impl PageFile {
                 self.read_page(key, page, offset)
             }
             Err(error) => {
-                LAST_FAILURE
-                    .set(Some(Failure { errno: error.raw_os_error().unwrap_or(libc::EAGAIN), is_of_sync: false }));
+                Failure::note(&error, false);
                 Err(ffi::SQLITE_IOERR_READ)
             }
         }
@@ -234,10 +241,10 @@ impl PageFile {
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Outcome {
-        self.is_log_synced = self.is_log.then_some(false);
         match self.key {
             None => self.plain.write(bytes, offset),
             Some(_) if self.is_log && offset < LOG_HEADER_BYTES => {
+                self.has_new_commit = false;
                 self.written.note_new_log(&self.dir, bytes);
                 write_log(&self.dir, bytes, offset, || self.plain.write(bytes, offset))
             }
@@ -271,11 +278,10 @@ impl PageFile {
             self.assembling = Some((start, had + part.len()));
             return Ok(());
         }
-        let (number, sync) = (number_in(&self.frame), self.deferred_sync.take());
+        let number = number_in(&self.frame);
         seal(key, number, &mut self.frame[FRAME_HEADER_BYTES..]);
         self.written.note_logged(start, number, &self.frame[FRAME_HEADER_BYTES..]);
-        self.append_frame(start)?;
-        sync.map_or(Ok(()), |flags| self.sync(flags))
+        self.append_frame(start)
     }
 
     /// A commit's frames go to the kernel together. Nothing reads them before the last.
@@ -292,25 +298,31 @@ impl PageFile {
         }
         let written = write_log(&self.dir, frames, *from, || self.plain.write(frames, *from));
         frames.clear();
+        self.has_new_commit = written.is_ok() && ends_a_commit(&self.frame);
         written
     }
 
     fn sync(&mut self, flags: c_int) -> Outcome {
-        // SQLite syncs in the middle of the frame that pads a commit. Later commits count only if all of it is on the disk.
-        if self.assembling.is_some() {
-            self.deferred_sync = Some(flags);
-            return Ok(());
-        }
-        match self.checkpoint {
-            Checkpoint::Copied(synced) => synced,
-            // SQLite syncs the log before each checkpoint, even if the last commit has.
-            _ if self.is_log_synced == Some(true) => Ok(()),
-            _ => self.plain.sync(flags).inspect(|()| self.is_log_synced = self.is_log_synced.and(Some(true))),
+        match (self.checkpoint, Mender::of(&self.dir).filter(|_| self.is_log)) {
+            (Checkpoint::Copied(synced), _) => synced,
+            (_, Some(mender)) => self.flush(&mender),
+            (_, None) => self.plain.sync(flags),
         }
     }
 
+    /// In place of each sync of a running store's WAL.
+    fn flush(&mut self, mender: &Mender) -> Outcome {
+        let has_new_commit = std::mem::take(&mut self.has_new_commit);
+        let Err(error) = mender.flush() else { return Ok(()) };
+        if has_new_commit {
+            mender.forget_last_commit();
+        }
+        let errno = if let Error::Io(error) = error { error.raw_os_error() } else { None };
+        Failure::note(&io::Error::from_raw_os_error(errno.unwrap_or(libc::EIO)), true);
+        Err(ffi::SQLITE_IOERR_FSYNC)
+    }
+
     fn truncate(&mut self, len: i64) -> Outcome {
-        self.is_log_synced = None;
         let truncate = || self.plain.truncate(len);
         if self.is_log && len == 0 { write_log(&self.dir, &[], 0, truncate) } else { truncate() }
     }

@@ -5,19 +5,20 @@
 //! crash all the pages that it has summed are still there, in the database or in its log.
 
 mod image;
-mod log;
+mod old_pages;
 mod slot;
-mod summed_log;
 mod sums;
 
 pub use image::Image;
-pub use log::{Frames, LogSums, Version, mend_log};
-pub use summed_log::SummedLog;
+pub use old_pages::shows_old_pages;
+pub use slot::WITNESS_PAGE;
+pub use sums::add as xor;
 
-use super::pages::{Page, Written, is_sound, stored_checksum};
+use super::pages::{Page, Written, stored_checksum};
+use super::wal::{Commits, Wal};
 use crate::repair::CHECKED_WHOLE;
 use image::Logged;
-use slot::{Slot, WITNESS_PAGE};
+use slot::Slot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -40,7 +41,7 @@ pub struct Parity {
 }
 
 impl Parity {
-    pub fn open(dir: &Path, mut image: Image, checksum_key: u32, log: &SummedLog) -> Self {
+    pub fn open(dir: &Path, mut image: Image, checksum_key: u32, log: Commits) -> Self {
         let (mut slot, mut page) = (Slot::latest(dir).unwrap_or_default(), [0; _]);
         let is_of_these_files = slot.checksum_key == checksum_key && image.go_to(slot.position).is_ok();
         let is_outdated = if image.bytes() <= CHECKED_WHOLE {
@@ -49,24 +50,29 @@ impl Parity {
             slot.read(&image, WITNESS_PAGE, image.logged(WITNESS_PAGE), &mut page).unwrap_or(false)
                 && stored_checksum(&page) != slot.witness
         };
-        let is_spoilt = !is_of_these_files || is_outdated || image.position.frames > log.sums().frames();
+        let is_spoilt = !is_of_these_files || is_outdated || image.position.frames > log.frames.len() as u64;
         slot.checksum_key = checksum_key;
         let (has_warned, copied, beyond_mending) = Default::default();
         let mut parity =
             Self { dir: dir.to_owned(), image, slot, is_spoilt, is_saved: true, has_warned, copied, beyond_mending };
         // Each checkpoint tries again.
-        let _ = parity.cover_reading(log, u64::MAX);
+        let _ = parity.cover_reading(log, || Ok(()), u64::MAX);
         parity
     }
 
-    /// Takes in all that has been committed. After an error it can still mend all that it could.
-    pub fn cover(&mut self, log: &SummedLog) -> io::Result<()> {
-        self.cover_reading(log, if self.has_warned { CHECKED_WHOLE } else { u64::MAX })
+    /// Takes in these commits. After an error it can still mend all that it could.
+    pub fn cover(&mut self, log: Commits, mend_wal: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.cover_reading(log, mend_wal, if self.has_warned { CHECKED_WHOLE } else { u64::MAX })
+    }
+
+    /// That of its slot on the disk, unless the database may have left that behind.
+    pub fn turn_if_current(&self) -> Option<u64> {
+        (self.is_saved && !self.is_spoilt).then_some(self.slot.turn)
     }
 
     /// SQLite starts its log afresh only once all of the old one is in the database.
-    pub fn end_log(&mut self, log: &SummedLog) {
-        self.is_spoilt |= self.image.position.frames != log.sums().frames();
+    pub fn end_generation(&mut self, log: Commits) {
+        self.is_spoilt |= self.image.position.frames != log.frames.len() as u64;
         self.image.leave_log();
         self.copied.clear();
     }
@@ -115,8 +121,13 @@ impl Parity {
         Ok(self.slot.read(&self.image, number, logged, &mut page)?.then_some(page))
     }
 
-    fn cover_reading(&mut self, log: &SummedLog, most_bytes: u64) -> io::Result<()> {
-        let covered = self.sum(log, most_bytes).and_then(|()| self.save());
+    fn cover_reading(
+        &mut self,
+        log: Commits,
+        mend_wal: impl FnOnce() -> io::Result<()>,
+        most_bytes: u64,
+    ) -> io::Result<()> {
+        let covered = self.sum(log, mend_wal, most_bytes).and_then(|()| self.save());
         if let Err(error) = &covered
             && !self.has_warned
         {
@@ -127,9 +138,9 @@ impl Parity {
         if self.is_spoilt { Ok(()) } else { covered }
     }
 
-    fn sum(&mut self, log: &SummedLog, most_bytes: u64) -> io::Result<()> {
+    fn sum(&mut self, log: Commits, mend_wal: impl FnOnce() -> io::Result<()>, most_bytes: u64) -> io::Result<()> {
         if !self.is_spoilt && !self.sum_changes(log, false).unwrap_or(false) {
-            log.mend()?;
+            mend_wal()?;
             if !self.sum_changes(log, false).unwrap_or(false) {
                 self.mend_pages()?;
                 self.is_spoilt = !self.sum_changes(log, true)?;
@@ -155,7 +166,7 @@ impl Parity {
     }
 
     /// Says whether it could, and otherwise changes nothing.
-    fn sum_changes(&mut self, log: &SummedLog, may_leave_out: bool) -> io::Result<bool> {
+    fn sum_changes(&mut self, log: Commits, may_leave_out: bool) -> io::Result<bool> {
         let (mut slot, mut image) = (self.slot.clone(), self.image.clone());
         let changed: BTreeMap<u32, [u8; 4]> = image.follow(log);
         for (&number, checksum) in &changed {
@@ -223,29 +234,11 @@ fn mend_stale_pages(dir: &Path, slot: &Slot, image: Image) -> io::Result<usize> 
     slot.survey(&image).mend(&image)
 }
 
-/// Whether a checkpoint of this log was cut off: the database is whole with it, and has older pages without it.
-pub fn is_half_copied(dir: &Path, log: &str) -> io::Result<bool> {
-    let (Some(slot), mut image) = (Slot::latest(dir), Image::open_with(dir, log)?) else { return Ok(false) };
-    image.go_to(slot.position)?;
-    let (mut logged, mut copied) = ([0; _], [0; _]);
-    for number in image.numbers().filter(|&number| image.logged(number).is_some()) {
-        image.read(number, image.logged(number), &mut logged)?;
-        let is_older = match image.read(number, None, &mut copied) {
-            Ok(()) => copied != logged && is_sound(slot.checksum_key, number, &copied),
-            Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
-        };
-        if is_older {
-            return Ok(slot.survey(&image).is_whole());
-        }
-    }
-    Ok(false)
-}
-
 /// For a database that has just been made. A page can go bad before its first start.
 pub fn sum_new_database(dir: &Path) -> crate::Result<()> {
     let db = super::connect(dir)?;
-    let (key, frames) = (super::checksum_key(&db)?, super::log_frames(&db)?);
+    let key = super::checksum_key(&db)?;
     drop(db);
-    Parity::open(dir, Image::open(dir)?, key, &SummedLog::open(dir, frames)?);
+    Parity::open(dir, Image::open(dir)?, key, Wal::read(dir, |_, _, _| true)?.commits());
     Ok(())
 }

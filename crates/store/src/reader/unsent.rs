@@ -13,6 +13,7 @@ pub struct Unsent(Reader);
 
 impl Unsent {
     pub fn open(dir: &Path, key: &DiskKey) -> Result<Self> {
+        crate::database::redo::restore(dir)?;
         let reader = Reader::of_damaged(dir, key)?;
         let member = reader.db.members()?.unwrap_or_default().0;
         Ok(Self(Reader { bodies: reader.bodies.for_member(dir, member, None)?, ..reader }))

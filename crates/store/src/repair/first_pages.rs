@@ -11,12 +11,11 @@ use std::path::Path;
 
 /// These are from SQLite's file format.
 const SIZE_AND_FREE_LIST: Range<usize> = 28..40;
-const APPLICATION_ID_AT: usize = 68;
 
 /// Those for the schema and the totals fail their checksums. So only a repair reads them, and it trusts no list of free pages.
 pub struct StandIns {
     /// Of the checksums.
-    pub key: u32,
+    key: u32,
     pages: [Option<Page>; 3],
 }
 
@@ -24,7 +23,7 @@ impl StandIns {
     /// Here and below, nothing may have the database open.
     pub fn read(dir: &Path) -> io::Result<Option<Self>> {
         let Some([mut schema, keyring]) = commit_count::first_pages(dir) else { return Ok(None) };
-        let key = u32::from_be_bytes(std::array::from_fn(|at| schema[APPLICATION_ID_AT + at]));
+        let key = u32::from_be_bytes(std::array::from_fn(|at| schema[crate::database::CHECKSUM_KEY_AT + at]));
         let mut image = Image::open(dir)?;
         image.go_to_start()?;
         let is_this_databases = || image.numbers().any(|number| is_bad(&image, key, number).is_ok_and(|it| !it));
@@ -36,10 +35,6 @@ impl StandIns {
         let keyring = Some(keyring).filter(|page| is_sound(key, 2, page));
         let totals = commit_count::last_totals(dir).and_then(|row| leaf_with(&row));
         Ok(Some(Self { key, pages: [Some(schema), keyring, totals] }))
-    }
-
-    pub fn page(&self, number: u32) -> Option<Page> {
-        *self.pages.get((number as usize).checked_sub(1)?)?
     }
 
     pub fn write_over_bad_pages(&self, dir: &Path) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! Tells a row that a damaged database never had from one that it may have lost.
 
 use crate::Result;
-use crate::database::{self, Database, pages, parity::Image};
+use crate::database::{self, Database, pages, parity, parity::Image};
 use rusqlite::ToSql;
 use std::path::Path;
 
@@ -45,6 +45,7 @@ pub fn all_but_first_are_sound(unchecked: &Database, image: &mut Image) -> Resul
 }
 
 /// Counts the pages that pass their checksums, and are not the last that were written. Their rows would pass for sound.
+/// If only the parity shows that there are some, they count as one.
 pub fn count_old_pages(unchecked: &Database, dir: &Path) -> Result<u64> {
     if !database::has_checksums(unchecked)? {
         return Ok(0);
@@ -59,5 +60,5 @@ pub fn count_old_pages(unchecked: &Database, dir: &Path) -> Result<u64> {
             && pages::is_sound(key, number, &page)
             && image.is_stale(number, &page)
     };
-    Ok(image.numbers().skip(1).filter(is_old).count() as u64)
+    Ok((image.numbers().skip(1).filter(is_old).count() as u64).max(parity::shows_old_pages(dir)?.into()))
 }

@@ -76,6 +76,7 @@ impl Store {
             return Ok(None);
         }
         let db = database::connect(dir).or_else(|_| {
+            database::redo::restore(dir)?;
             crate::repair::mend(dir);
             database::connect(dir)
         })?;

@@ -14,12 +14,13 @@ const PAGE: usize = 4096;
 const BLOCKS: usize = 64;
 
 impl Store {
-    /// Reads all of a stopped member's database, of any format, and leaves it as it is. If this passes, a repair or an
+    /// Reads all of a stopped member's database, of any format, and only rebuilds its WAL. If this passes, a repair or an
     /// upgrade loses nothing.
     pub fn check_stopped(dir: &Path, key: &DiskKey) -> Result<()> {
         if !crate::recover::has_database(dir)? {
             return Ok(());
         }
+        database::redo::restore(dir)?;
         let mut db = Database::unlock(database::connect(dir)?, key)?;
         if database::has_checksums(&db)? {
             db = Database::open(dir, db.cipher.clone())?;

@@ -1,16 +1,13 @@
-//! Syncs a member's database beside its commits, which do not wait for the disk.
+//! Flushes a member's redo log beside its commits, which do not wait for the disk.
 
+use crate::database::Database;
 use crate::database::commit_count::CommitCount;
 use crate::database::mender::Mender;
-use crate::database::{self, Database};
 use crate::{Result, Store};
-use std::fs::File;
-use std::io;
 use std::sync::Arc;
 
 pub struct Syncer {
     db: Database,
-    log: File,
     count: CommitCount,
     /// From a sync to its checkpoint it reads the last commit that was counted, so that no later one is copied.
     counted: Database,
@@ -23,21 +20,19 @@ pub struct Syncer {
 impl Store {
     pub fn syncer(&self) -> Result<Syncer> {
         let open = || Database::open(&self.dir, self.db.cipher.clone());
-        let log = database::open_private(&self.dir.join(database::LOG_FILE))?;
         Ok(Syncer {
             db: open()?,
             counted: open()?,
             mender: self.mender.clone(),
             is_covered: false,
-            log,
             count: CommitCount::open(&self.dir, self.totals.commits)?,
         })
     }
 
     /// As [`Syncer::sync`], before a checkpoint that the store makes itself.
-    pub(crate) fn sync_and_count(&mut self) -> io::Result<()> {
-        database::open_private(&self.dir.join(database::LOG_FILE))?.sync_data()?;
-        self.commit_count.note(self.totals.commits);
+    pub(crate) fn sync_and_count(&mut self) -> Result<()> {
+        self.mender.flush()?;
+        self.mender.unless_alone(|| self.commit_count.note(self.totals.commits, None, &self.mender));
         Ok(())
     }
 }
@@ -47,13 +42,15 @@ impl Syncer {
     ///
     /// It counts those. A start would otherwise take a bad frame among them for a power cut, and lay the frames before it over
     /// the newer pages that a checkpoint has copied.
-    pub fn sync(&mut self) -> io::Result<()> {
+    pub fn sync(&mut self) -> Result<()> {
         let totals = self.counted.change("BEGIN", []).and_then(|_| self.counted.totals());
-        // Before the sync, since a start must sum afresh if the parity is ahead of the log.
-        let cover = || self.mender.cover(&self.db).err().is_none_or(|error| error.is_lack_of_room());
-        self.is_covered = totals.is_ok() && self.mender.unless_alone(cover) == Some(true);
-        self.log.sync_data()?;
-        self.mender.unless_alone(|| totals.into_iter().for_each(|totals| self.count.note(totals.commits)));
+        let covered = self.mender.unless_alone(|| {
+            self.mender.flush()?;
+            totals.iter().for_each(|totals| self.count.note(totals.commits, None, &self.mender));
+            Result::Ok(self.mender.cover().err().is_none_or(|error| error.is_lack_of_room()))
+        });
+        let covered = covered.transpose().inspect_err(|_| drop(self.counted.change("ROLLBACK", [])));
+        self.is_covered = covered? == Some(true) && totals.is_ok();
         Ok(())
     }
 

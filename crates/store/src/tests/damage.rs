@@ -21,8 +21,6 @@ fn stop(dir: &TempDir, store: Store, checkpointed: bool) -> Files {
         store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
     }
     drop(store);
-    // A copy would make it a second file, which damage to the log then missed.
-    fs::remove_file(dir.path().join(database::kept_log::FILE)).unwrap();
     read_files(dir.path())
 }
 
@@ -75,7 +73,7 @@ fn no_flipped_bit_in_the_database_or_its_log_loses_or_changes_anything_silently(
             let at = in_use[u32::from_le_bytes([draw[0], draw[1], draw[2], 0]) as usize % in_use.len()];
             refused += usize::from(reopen(&files, &sent, file, |bytes| bytes[at] ^= 1 << (draw[3] % 8)).is_err());
         }
-        // These files lack the parity, and have the sums over the log.
+        // These files lack the parity, and have the redo log.
         assert!(if checkpointed { refused > 50 } else { refused == 0 }, "{refused} flips in {file} were refused");
     }
 }
@@ -89,20 +87,14 @@ fn a_column_whose_name_is_no_longer_text_is_repaired() {
 }
 
 #[test]
-fn a_cut_database_or_log_is_refused() {
+fn a_cut_database_is_refused_and_so_is_a_cut_wal_with_no_redo_log() {
     for (file, checkpointed) in [(database::FILE, true), (database::LOG_FILE, false)] {
-        let (files, sent) = stopped(20, checkpointed);
+        let (mut files, sent) = stopped(20, checkpointed);
+        files.remove(database::redo::FILE);
         let len = files[file].len();
-        // The log ends with up to a block and a page of padding.
-        let padding = if file == database::LOG_FILE { 4096 + crate::database::pages::FRAME_BYTES } else { 0 };
-        for keep in [0, 1, 100, 4096, len / 2, len - 4096.max(padding + 1)] {
+        for keep in [0, 1, 100, 4096, len / 2, len - 4096] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
             assert!(matches!(error, Error::Damaged(_)), "{file} cut to {keep}: {error}");
-        }
-        for cut in (1..=padding).step_by(256) {
-            let opened = reopen(&files, &sent, file, |bytes| bytes.truncate(len - cut));
-            let is_damaged = matches!(opened, Err(Error::Damaged(_)));
-            assert!(is_damaged || opened.is_ok_and(|failing| failing.is_empty()), "{file} less {cut}");
         }
     }
 }
@@ -342,18 +334,19 @@ fn a_block_of_history_under_the_wrong_number_reads_as_damaged() {
 
 #[test]
 fn a_cut_log_is_refused_whichever_block_of_the_count_is_torn_too() {
-    for torn in [0..4096, 4096..4096 + 24] {
+    for torn in [0..4096, 3 * 4096..4 * 4096] {
         let (dir, mut store, sent) = filled(10);
         store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
         sent[..2].iter().for_each(|&id| drop(apply(&mut store, [settle(id)])));
         let mut files = stop(&dir, store, false);
         files.get_mut(commit_count::FILE).unwrap()[torn].fill(0);
+        files.remove(database::redo::FILE);
         assert!(matches!(reopen(&files, &sent, database::LOG_FILE, Vec::clear), Err(Error::Damaged(_))));
     }
 }
 
 #[test]
-fn a_bad_frame_in_a_members_log_is_damage_if_it_was_synced_and_else_a_power_cut() {
+fn with_no_redo_log_a_bad_frame_at_a_member_is_damage_if_it_was_synced_and_else_a_power_cut() {
     let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).map(|(store, _)| store);
     let dir = tempfile::tempdir().unwrap();
     let mut store = open(&dir).unwrap();

@@ -1,13 +1,14 @@
 //! Bad pages that the parity gives back.
 
 use super::*;
-use crate::database::pages::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
+use crate::database::pages::PAGE_BYTES;
 use std::collections::BTreeMap;
 
 /// A store that was killed, with every kind of page in use.
-struct Killed {
-    files: BTreeMap<std::ffi::OsString, Vec<u8>>,
-    rows: Vec<String>,
+#[derive(Clone)]
+pub struct Killed {
+    pub files: BTreeMap<std::ffi::OsString, Vec<u8>>,
+    pub rows: Vec<String>,
     pages: usize,
 }
 
@@ -51,21 +52,21 @@ impl Killed {
         Self::now(&dir, &store)
     }
 
-    fn now(dir: &TempDir, store: &Store) -> Self {
+    pub fn now(dir: &TempDir, store: &Store) -> Self {
         let read = |file: fs::DirEntry| (file.file_name(), fs::read(file.path()).unwrap());
         let files = BTreeMap::from_iter(fs::read_dir(dir).unwrap().map(|file| read(file.unwrap())));
         let pages = dir.path().join(database::FILE).metadata().unwrap().len() as usize / PAGE_BYTES;
         Self { files, rows: all_rows(store), pages }
     }
 
-    fn damaged(&self, damage: impl FnOnce(&mut [u8])) -> TempDir {
+    pub fn damaged(&self, damage: impl FnOnce(&mut [u8])) -> TempDir {
         let dir = tempfile::tempdir().unwrap();
         self.files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
         change_database(&dir, damage);
         dir
     }
 
-    fn assert_whole(&self, dir: &TempDir, case: impl std::fmt::Debug) {
+    pub fn assert_whole(&self, dir: &TempDir, case: impl std::fmt::Debug) {
         let store = open(dir.path(), 2).unwrap_or_else(|error| panic!("{case:?}: {error}")).0;
         assert_eq!(all_rows(&store), self.rows, "{case:?}");
         assert!(store.reader().unwrap().is_intact() && !store.backups().has_met_damage(), "{case:?}");
@@ -116,29 +117,6 @@ fn no_bad_block_of_the_log_loses_anything_alone_or_with_a_bad_page() {
 }
 
 #[test]
-fn each_zeroed_or_stale_block_of_the_log_is_mended_to_the_byte_though_pages_end_in_zeros() {
-    let (dir, mut store) = fresh();
-    let logs = [0..3, 3..6].map(|seqs| {
-        store.checkpoint().unwrap();
-        for seq in seqs {
-            apply(&mut store, [deliver(seq)]);
-            collect(&mut store, &[incoming(seq)]);
-        }
-        fs::read(dir.path().join(database::LOG_FILE)).unwrap()
-    });
-    let end = LOG_HEADER_BYTES as usize + store.db.log_frames().unwrap() as usize * FRAME_BYTES;
-    let (killed, [stale, sound]) = (Killed::now(&dir, &store), logs);
-    for bad in [vec![0; sound.len()], stale] {
-        for (block, bad) in bad.chunks(PAGE_BYTES).enumerate() {
-            let dir = killed.damaged(|_| ());
-            change_log(&dir, |bytes| bytes[block * PAGE_BYTES..][..bad.len()].copy_from_slice(bad));
-            database::parity::mend_log(dir.path()).unwrap();
-            assert!(change_log(&dir, |_| ())[..end] == sound[..end], "{block}");
-        }
-    }
-}
-
-#[test]
 fn a_running_office_mends_its_log_and_covers_those_pages_again() {
     let (dir, mut store, _) = filled(10);
     store.checkpoint().unwrap();
@@ -149,7 +127,7 @@ fn a_running_office_mends_its_log_and_covers_those_pages_again() {
     store.checkpoint().unwrap();
     let killed = Killed { rows, ..Killed::now(&dir, &store) };
     let dir = killed.damaged(zero([2]));
-    fs::remove_file(dir.path().join(database::LOG_FILE)).unwrap();
+    [database::LOG_FILE, database::redo::FILE].iter().for_each(|log| fs::remove_file(dir.path().join(log)).unwrap());
     killed.assert_whole(&dir, ());
 }
 
@@ -174,7 +152,7 @@ fn no_reader_of_a_running_store_meets_a_bad_block_and_its_sums_stay_right() {
 }
 
 #[test]
-fn a_member_has_sums_from_when_it_is_alone_until_it_has_company() {
+fn a_member_mends_its_pages_at_a_start_from_when_it_is_alone_until_it_has_company() {
     let (dir, store, _) = filled(40);
     drop(store);
     let open = |dir: &TempDir| Store::open_replica(dir.path(), OWNER, &KEY, (1, true), LIMITS).map(|(store, _)| store);
@@ -183,88 +161,10 @@ fn a_member_has_sums_from_when_it_is_alone_until_it_has_company() {
         set_members(&mut store, members);
         let mut syncer = store.syncer().unwrap();
         store.commit_nothing().unwrap();
-        syncer.sync().and_then(|()| syncer.checkpoint().map_err(std::io::Error::other)).unwrap();
+        syncer.sync().and_then(|()| syncer.checkpoint()).unwrap();
         let damaged = Killed::now(&dir, &store).damaged(zero([1]));
         change_log(&damaged, zero([1]));
         assert_eq!(open(&damaged).ok().map(|it| all_rows(&it)), (members == [1]).then(|| all_rows(&store)));
-    }
-}
-
-#[test]
-fn any_number_of_bad_frames_lose_nothing_if_later_frames_or_the_database_have_their_pages() {
-    let (dir, mut store, _) = filled(10);
-    store.checkpoint().unwrap();
-    apply(&mut store, [deliver(1)]);
-    // Their list outgrows a slot.
-    while store.db.log_frames().unwrap() < 270 {
-        let mut commit = store.begin().unwrap();
-        commit.keep_time();
-        commit.finish().unwrap();
-    }
-    let outdated = store.db.log_frames().unwrap() as usize;
-    apply(&mut store, [deliver(2)]);
-    for blocks in [outdated, store.db.log_frames().unwrap() as usize] {
-        let killed = Killed::now(&dir, &store);
-        let dir = killed.damaged(|_| ());
-        change_log(&dir, zero(0..blocks));
-        killed.assert_whole(&dir, blocks);
-        store.checkpoint().unwrap();
-    }
-}
-
-#[test]
-fn frames_that_are_beyond_the_sums_cost_their_own_rows_and_no_older_page_passes_for_them() {
-    let (dir, mut store, _) = filled(10);
-    store.checkpoint().unwrap();
-    collect(&mut store, &[incoming(0)]);
-    apply(&mut store, [deliver(1)]);
-    apply(&mut store, [deliver(2)]);
-    let later = accept_new(&mut store, [10])[0].id;
-    let (killed, versions) = (Killed::now(&dir, &store), commit_count::logged_versions(dir.path()).unwrap());
-    for (table, lost) in [("totals", [0, 0]), ("inbox", [2, 0]), ("records", [0, 1])] {
-        let sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
-        let root: u32 = store.db.query_row(sql, [table], |row| row.get(0)).unwrap();
-        let frames = (0..versions.len()).filter(|&at| versions[at].number == root);
-        let starts = Vec::from_iter(frames.map(|at| LOG_HEADER_BYTES as usize + at * FRAME_BYTES));
-        let dir = killed.damaged(|_| ());
-        let broken = change_log(&dir, |bytes| {
-            starts.iter().for_each(|&start| bytes.copy_within(starts[0]..starts[0] + FRAME_BYTES, start));
-            zero(0..2)(bytes);
-        });
-        assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()), "{table}");
-        if lost != [0, 0] {
-            assert!(repair(dir.path(), OWNER, &KEY, false).unwrap_err().is_damage());
-            assert!(fs::read(dir.path().join(database::LOG_FILE)).unwrap() == broken);
-        }
-        let [received, records] = lost;
-        let written_off = repair(dir.path(), OWNER, &KEY, true).unwrap().written_off;
-        assert_eq!(written_off, WrittenOff { received, records, ..Default::default() });
-        assert!(open(dir.path(), 2).unwrap().0.reader().unwrap().sent(later).unwrap().is_some());
-    }
-}
-
-#[test]
-fn a_repair_takes_the_lost_end_of_a_cut_log_from_the_sums_or_the_database() {
-    for is_copied in [false, true] {
-        let (dir, mut store, _) = filled(10);
-        store.checkpoint().unwrap();
-        apply(&mut store, [deliver(1)]);
-        apply(&mut store, [deliver(2)]);
-        let frames = store.db.log_frames().unwrap();
-        is_copied.then(|| store.checkpoint().unwrap());
-        let killed = Killed::now(&dir, &store);
-        for kept in 0..frames {
-            let dir = killed.damaged(|_| ());
-            let log = database::open_private(&dir.path().join(database::LOG_FILE)).unwrap();
-            log.set_len(LOG_HEADER_BYTES + kept * FRAME_BYTES as u64).unwrap();
-            match repair(dir.path(), OWNER, &KEY, false) {
-                Ok(_) => assert_eq!(all_rows(&open(dir.path(), 2).unwrap().0)[2..], killed.rows[2..], "{kept}"),
-                Err(error) => {
-                    assert!(error.is_damage() && !is_copied && kept + 2 < frames, "{kept} of {frames}: {error}");
-                    assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
-                }
-            }
-        }
     }
 }
 
@@ -329,7 +229,7 @@ fn a_power_cut_that_tears_the_parity_leaves_the_one_before() {
         store.checkpoint().unwrap();
         apply(&mut store, [deliver(seq)]);
         let killed = Killed::now(&dir, &store);
-        store.mender.cover(&store.db).unwrap();
+        store.mender.cover().unwrap();
         let cut = killed.damaged(zero([1]));
         let [mut torn, written] =
             [&cut, &dir].map(|dir| fs::read(dir.path().join(crate::database::parity::FILE)).unwrap());
@@ -387,45 +287,6 @@ fn more_bad_pages_than_it_can_give_back_are_left_as_they_are() {
         let before = fs::read(dir.path().join(database::FILE)).unwrap();
         assert!(open(dir.path(), 2).is_err_and(|error| error.is_damage()));
         assert!(fs::read(dir.path().join(database::FILE)).unwrap() == before);
-    }
-}
-
-#[test]
-#[ignore = "gives the figures of journal/log-parity.md"]
-fn cost_of_the_logs_sums() {
-    for batch in [1, 100] {
-        let (mut stores, mut times) = ([fresh(), fresh()], [Vec::new(), Vec::new()]);
-        stores[0].1.commit_count = CommitCount::open(stores[0].0.path(), u64::MAX).unwrap();
-        for n in 0..400 {
-            for ((_, store), times) in stores.iter_mut().zip(&mut times) {
-                let start = std::time::Instant::now();
-                apply(store, (n * batch..(n + 1) * batch).map(|seq| delivery(incoming(seq), content(0))));
-                times.push(start.elapsed());
-                store.is_checkpoint_due().then(|| store.checkpoint().unwrap());
-            }
-        }
-        let [without, with] = times.map(|mut times| *times.select_nth_unstable(200).1);
-        println!("{batch} in a commit: {without:?} without, {with:?} with");
-    }
-}
-
-#[test]
-#[ignore = "gives the figures of journal/parity.md"]
-fn cost_of_parity() {
-    for batch in [1, 100] {
-        for has_parity in [false, true].repeat(5) {
-            let (_dir, mut store) = fresh();
-            (!has_parity).then(|| store.mender.end_sums());
-            let (start, mut checkpoints) = (std::time::Instant::now(), Duration::ZERO);
-            for n in 0..900 {
-                apply(&mut store, (n * batch..(n + 1) * batch).map(|seq| delivery(incoming(seq), content(0))));
-                let committed = std::time::Instant::now();
-                store.is_checkpoint_due().then(|| store.checkpoint().unwrap());
-                checkpoints += committed.elapsed();
-            }
-            let (commit, checkpoint) = (start.elapsed() / 900, checkpoints / 100);
-            println!("{batch} in a commit, parity {has_parity}: {commit:?} a commit, {checkpoint:?} a checkpoint");
-        }
     }
 }
 

@@ -160,28 +160,3 @@ fn destroying_a_store_leaves_only_the_file_systems_own_folder() {
     assert!(dir.path().join("lost+found/#12").exists() && fs::read_dir(dir.path()).unwrap().count() == 1);
     assert!(sparse.metadata().unwrap().blocks() < 2048, "a hole was filled");
 }
-
-/// The power fails in a commit, and the first block that it was changing reads as zeros.
-#[test]
-fn a_torn_block_of_the_log_takes_no_earlier_commit_with_it() {
-    let (dir, mut store) = fresh();
-    let log = || fs::read(dir.path().join(database::LOG_FILE)).unwrap();
-    for n in 0..8 {
-        accept_new(&mut store, [2 * n]);
-        let (before, crashed) = (log(), tempfile::tempdir().unwrap());
-        fs::copy(dir.path().join(database::FILE), crashed.path().join(database::FILE)).unwrap();
-        accept_new(&mut store, [2 * n + 1]);
-        fs::write(crashed.path().join(database::LOG_FILE), &before[..before.len() / 4096 * 4096]).unwrap();
-        assert_eq!(open(crashed.path(), 2).unwrap().1.header.accepted, 2 * n + 1);
-    }
-}
-
-#[test]
-fn a_start_writes_nothing_over_the_log() {
-    let (dir, store, _) = filled(10);
-    drop(store);
-    let log = fs::File::open(dir.path().join(database::LOG_FILE)).unwrap();
-    log.set_modified(std::time::UNIX_EPOCH).unwrap();
-    drop(open(dir.path(), 2).unwrap());
-    assert_eq!(log.metadata().unwrap().mtime(), 0);
-}

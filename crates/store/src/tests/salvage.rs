@@ -178,7 +178,7 @@ fn a_bad_frame_of_the_log_costs_no_later_commit() {
     let log = database::open_private(&dir.path().join(database::LOG_FILE)).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&log, b"bad", 2000).unwrap();
     let repaired = repair(dir.path(), OWNER, &KEY, true).expect("sound commits are given up");
-    assert_eq!(repaired, Repaired { mended_pages: 1, ..Default::default() });
+    assert_eq!(repaired, Repaired::default());
     assert_eq!(uncollected(&open(dir.path(), 2).unwrap().1).len(), 7);
 }
 

@@ -4,7 +4,7 @@
 use crate::{Result, Store, database};
 use rustix::fs::{FallocateFlags, fallocate};
 
-const FILE: &str = "ballast";
+pub const FILE: &str = "ballast";
 
 impl Store {
     /// Holds some disk back while there is room, and gives that up with all unused space once there is none.

@@ -20,14 +20,12 @@ impl Store {
         if is_alone && self.was_alone.is_some() {
             self.sync_and_count()?;
         } else if !is_alone {
-            self.commit_count.drop_spares(self.totals.commits)?;
+            self.commit_count.drop_totals(self.totals.commits, &self.mender)?;
         }
-        let first_pages = self.mender.keep_sums(&self.db, is_alone)?;
-        if is_alone {
-            self.commit_count.keep_spares(first_pages);
-        }
+        self.mender.set_alone(is_alone);
+        self.commit_count.keep_first_pages(is_alone.then(|| self.mender.first_pages()).flatten());
         self.db.sync_each_commit(is_alone)?;
-        // That stores the sums of its log.
+        // That stores its totals beside the count.
         if self.was_alone.replace(is_alone).is_some() && is_alone { self.commit_nothing() } else { Ok(()) }
     }
 
@@ -44,7 +42,7 @@ impl Store {
         self.is_alone() && self.totals.commits > self.checkpointed
     }
 
-    /// Leaves no erased row in the log or the sums. While a reader keeps the log from starting afresh, that stays due.
+    /// Leaves no erased row in the WAL, the redo log or the parity. While a reader keeps the WAL from starting afresh, that stays due.
     /// It fails as a checkpoint does.
     pub(crate) fn wipe_log(&mut self) -> Result<()> {
         self.commit_nothing()?;
@@ -52,9 +50,7 @@ impl Store {
         let frames = self.db.log_frames()?;
         self.commit_nothing()?;
         if self.db.log_frames()? <= frames {
-            // The sums of the log lie in two slots.
-            self.commit_nothing()?;
-            self.db.zero_unused_log(&self.dir)?;
+            self.mender.zero_unused()?;
             self.has_erased_rows = false;
         }
         Ok(())
@@ -65,10 +61,13 @@ impl Store {
     pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
         if self.was_alone != Some(true) {
-            self.sync_and_count()?;
+            match self.sync_and_count() {
+                Err(error) if error.is_postponed() => return Ok(()),
+                flushed => flushed?,
+            }
         }
         // Sums that are behind still mend, for as long as the log stays. Only a lack of room comes before that.
-        if self.mender.cover(&self.db).is_err_and(|error| !error.is_lack_of_room())
+        if self.mender.cover().is_err_and(|error| !error.is_lack_of_room())
             && !self.db.has_long_log()
             && self.has_ballast != Some(false)
         {

@@ -1,22 +1,22 @@
 //! The file `versions` carries what [`Written`](super::Written) knows of the database's pages over a restart.
 //!
-//! It gains a record each time that the log starts afresh, which says what the database then has. It is never synced: its
-//! records form a chain, and count only up to one that names the present log.
+//! It gains a record each time that the log starts afresh, which says what the database then has. Its records form
+//! a chain, and count only up to one that names the present log. Each is durable before the redo log gives up those pages.
 
 use crate::cipher::encode;
-use crate::database;
+use crate::database::{
+    self,
+    wal::{self, Header, Salt},
+};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 pub const FILE: &str = "versions";
-const SALT_AT: usize = 16;
 /// The file begins again once it is this much longer than twice its first record.
 const SLACK_BYTES: u64 = 16 << 10;
 
-/// SQLite draws one for each log.
-pub type Salt = [u8; 8];
 /// Each page's checksum, or `None` if that is no longer known.
 pub type Versions = BTreeMap<u32, Option<[u8; 4]>>;
 
@@ -26,10 +26,6 @@ pub struct End {
     offset: u64,
     limit: u64,
     chain: u32,
-}
-
-pub fn salt_in(log_header: &[u8]) -> Option<Salt> {
-    log_header.get(SALT_AT..)?.first_chunk().copied()
 }
 
 fn chained(chain: u32, record: &[u8]) -> u32 {
@@ -51,16 +47,17 @@ impl End {
         }
         self.chain = chained(self.chain, &record);
         record.extend(self.chain.to_le_bytes());
-        let written = database::open_private(&dir.join(FILE)).and_then(|file| file.write_all_at(&record, self.offset));
+        let written = database::open_private(&dir.join(FILE))
+            .and_then(|file| file.write_all_at(&record, self.offset).and_then(|()| file.sync_data()));
         self.offset = if written.is_ok() { self.offset + record.len() as u64 } else { self.limit };
     }
 }
 
 /// As of the start of the present log.
 pub fn read(dir: &Path) -> Option<Versions> {
-    let mut header = [0; SALT_AT + size_of::<Salt>()];
+    let mut header = Header::default();
     File::open(dir.join(database::LOG_FILE)).ok()?.read_exact_at(&mut header, 0).ok()?;
-    up_to(salt_in(&header)?, &fs::read(dir.join(FILE)).ok()?)
+    up_to(wal::salt_in(&header), &fs::read(dir.join(FILE)).ok()?)
 }
 
 fn up_to(wanted: Salt, mut file: &[u8]) -> Option<Versions> {

@@ -4,7 +4,7 @@
 //! from one thread at a time, with buffers of the lengths that it gives.
 #![allow(unsafe_code)]
 
-use super::{Failure, KEY_PARAMETER, LAST_FAILURE, Outcome, PEERS_PARAMETER, PageFile, TRAILER_BYTES};
+use super::{Failure, KEY_PARAMETER, LAST_FAILURE, Outcome, PEERS_PARAMETER, Page, PageFile, TRAILER_BYTES};
 use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use std::ffi::{CStr, OsStr, c_int, c_void};
@@ -45,6 +45,19 @@ pub fn reserve_room_for_checksums(db: &Connection) {
     let (mut bytes, operation) = (TRAILER_BYTES as c_int, ffi::SQLITE_FCNTL_RESERVE_BYTES);
     // SAFETY: the connection is open, and the operation reads and writes one `int`.
     unsafe { ffi::sqlite3_file_control(db.handle(), c"main".as_ptr(), operation, (&raw mut bytes).cast()) };
+}
+
+/// Unchecked, and through the connection's own handle, since closing another would end SQLite's locks.
+pub fn read_first_page(db: &Connection, page: &mut Page) -> Outcome {
+    let (mut wrapper, operation) = (ptr::null_mut::<sqlite3_file>(), ffi::SQLITE_FCNTL_FILE_POINTER);
+    // SAFETY: the connection is open and idle, the operation writes one pointer, and the assertion shows whose file that is.
+    let read = unsafe {
+        ffi::sqlite3_file_control(db.handle(), c"main".as_ptr(), operation, (&raw mut wrapper).cast());
+        assert!(!wrapper.is_null() && ptr::eq((*wrapper).pMethods, &METHODS), "every database is opened with this VFS");
+        file(wrapper).plain.read(page, 0)
+    };
+    Failure::take();
+    read
 }
 
 /// What SQLite holds. The plain VFS's own file follows it in memory.

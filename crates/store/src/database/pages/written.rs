@@ -1,9 +1,10 @@
 //! The checksum of each page that this process has written to a database's log, and lately to the database.
 //!
-//! A member reads commits that are not yet synced. If that sync fails, the kernel drops them, and what lay there before
+//! Nothing syncs the WAL. If the kernel fails to write it back, it drops those frames, and what lay there before
 //! comes back: an older page, whose own checksum is good. So it does if a disk confirms a write and drops it.
 
 use super::versions::{self, End, Versions};
+use crate::database::wal;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -56,7 +57,10 @@ impl Written {
 
     /// All of the old one is then in the database.
     pub fn note_new_log(&self, dir: &Path, header: &[u8]) {
-        let ((unrecorded, end), Some(salt)) = (&mut *self.unrecorded.lock(), versions::salt_in(header)) else { return };
+        let ((unrecorded, end), Some(salt)) = (&mut *self.unrecorded.lock(), header.try_into().ok().map(wal::salt_in))
+        else {
+            return;
+        };
         let latest = self.latest.lock();
         if end.begins_afresh() {
             unrecorded.extend(latest.values().map(|it| it.number));

@@ -1,9 +1,8 @@
 //! The database's pages as of one commit, read from its file and its log without SQLite.
 
-use super::SummedLog;
-use super::log::offset_of as offset_of_frame;
 use crate::database;
 use crate::database::pages::{FRAME_HEADER_BYTES, PAGE_BYTES, Page, Written};
+use crate::database::wal::{Commits, offset_of as offset_of_frame};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -19,9 +18,15 @@ const LOCK_PAGE: u32 = (1 << 30) / PAGE_BYTES as u32 + 1;
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Position {
     /// SQLite draws it whenever it starts the log afresh, which it does only once all of the old one is in the database.
-    salt: [u8; 8],
+    pub salt: [u8; 8],
     pub frames: u64,
     pub pages: u32,
+}
+
+impl Position {
+    pub fn after_checkpoint(self) -> Self {
+        Self { pages: self.pages, ..Self::default() }
+    }
 }
 
 /// Where a page lies in the log, if it does.
@@ -40,11 +45,7 @@ pub struct Image {
 impl Image {
     /// Without any of the log.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        Self::open_with(dir, database::LOG_FILE)
-    }
-
-    pub fn open_with(dir: &Path, log: &str) -> io::Result<Self> {
-        let log = dir.join(log);
+        let log = dir.join(database::LOG_FILE);
         let log = log.try_exists()?.then(|| File::open(log)).transpose()?.map(Arc::new);
         let database = File::options().read(true).write(true).open(dir.join(database::FILE))?.into();
         Ok(Self { database, log, position: Position::default(), logged: BTreeMap::new(), written: Arc::default() })
@@ -84,11 +85,11 @@ impl Image {
     }
 
     /// Goes on to the last commit. Gives the pages that have changed, and their checksums.
-    pub fn follow(&mut self, log: &SummedLog) -> BTreeMap<u32, [u8; 4]> {
-        let new = &log.versions()[self.position.frames as usize..];
-        self.position.salt = log.sums().salt();
-        new.iter().for_each(|version| self.add_frame(version.number, log.sums().pages()));
-        new.iter().map(|version| (version.number, version.checksum)).collect()
+    pub fn follow(&mut self, log: Commits) -> BTreeMap<u32, [u8; 4]> {
+        let new = log.frames.get(self.position.frames as usize..).unwrap_or_default();
+        self.position.salt = log.salt;
+        new.iter().for_each(|frame| self.add_frame(frame.number, frame.pages));
+        new.iter().map(|frame| (frame.number, frame.page_checksum)).collect()
     }
 
     fn add_frame(&mut self, number: u32, pages: u32) {
@@ -97,8 +98,7 @@ impl Image {
     }
 
     pub fn leave_log(&mut self) {
-        (self.position, self.logged) =
-            (Position { pages: self.position.pages, ..Position::default() }, BTreeMap::new());
+        (self.position, self.logged) = (self.position.after_checkpoint(), BTreeMap::new());
     }
 
     pub fn bytes(&self) -> u64 {

@@ -21,7 +21,7 @@ pub const WITNESS_PAGE: u32 = 3;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Slot {
-    turn: u64,
+    pub turn: u64,
     pub checksum_key: u32,
     pub position: Position,
     /// Shows whether the log has been copied further since, as another program would.
@@ -109,10 +109,15 @@ impl Slot {
     }
 
     pub fn survey(&self, image: &Image) -> Survey {
+        self.survey_doubting(image, |_, _| false)
+    }
+
+    /// A page that is in doubt counts as bad.
+    pub fn survey_doubting(&self, image: &Image, is_in_doubt: impl Fn(u32, &Page) -> bool) -> Survey {
         let (mut rest, mut bad, mut failed_read, mut page) = (self.sums.clone(), Vec::new(), None, [0; _]);
         for number in image.numbers().filter(|number| !self.left_out.contains(number)) {
             match self.read(image, number, image.logged(number), &mut page) {
-                Ok(true) => rest.toggle(number, &page),
+                Ok(true) if !is_in_doubt(number, &page) => rest.toggle(number, &page),
                 read => {
                     failed_read = failed_read.or(read.err());
                     bad.push(number);
@@ -145,8 +150,9 @@ impl Survey {
         self.bad.is_empty() && self.rest.clone().solve(&[]).is_none()
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.bad.is_empty() && !self.is_outdated()
+    /// The same, whatever the bad pages held.
+    pub fn has_other_sound_pages(&self) -> bool {
+        Sums::can_solve(&self.bad) && self.rest.clone().solve(&self.bad).is_none()
     }
 
     /// Writes every bad page anew, or none, and says how many.

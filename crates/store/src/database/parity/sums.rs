@@ -56,6 +56,10 @@ impl Sums {
         Some(rank.checked_mul(STRIPES)? + nth)
     }
 
+    pub fn can_solve(numbers: &[u32]) -> bool {
+        (0..STRIPES).all(|stripe| numbers.iter().filter(|&number| number % STRIPES == stripe).count() <= 2)
+    }
+
     /// The pages with these numbers, if they are exactly what it has.
     pub fn solve(mut self, numbers: &[u32]) -> Option<Vec<Page>> {
         let mut pages = Vec::new();

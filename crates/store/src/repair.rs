@@ -158,17 +158,29 @@ pub fn repair_as(
     if !crate::recover::has_database(dir)? {
         return Err(Error::Backup(format!("{} has no database to repair", dir.display())));
     }
-    let commits = || own_commits(&Database::unlock(database::connect(dir)?, key)?, owner);
+    let connect = || Database::unlock(database::connect(dir)?, key);
+    let commits = || own_commits(&connect()?, owner);
     redo::restore(dir)?;
     let mended_pages = parity::mend(dir)?;
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
     let repair = || repair_rows(lone_member, dir, owner, key, may_lose_mail);
+    if may_lose_mail && log::is_old_copy(dir, connect) {
+        return log::without_wal(dir, repair);
+    }
     let is_behind = || commits().and_then(|commits| Ok(commits < commit_count::counted(dir)?)).unwrap_or(false);
     let repaired = match commits().and_then(|commits| CommitCount::open(dir, commits)).and_then(|_| repair()) {
         Err(error) if error.is_damage() && is_behind() => log::from_latest_whole_commit(dir, commits, repair)?,
         repaired => repaired?,
     };
     Ok(Repaired { mended_pages, ..repaired })
+}
+
+/// For a successor, which cannot run `repair` first, and goes on as after a restore anyway.
+pub fn go_on_from_old_copy(dir: &Path, owner: Owner, key: &DiskKey) -> Result<()> {
+    redo::restore(dir)?;
+    mend(dir);
+    let is_old = log::is_old_copy(dir, || Database::unlock(database::connect(dir)?, key));
+    if is_old { log::without_wal(dir, || repair_rows(None, dir, owner, key, true)).map(drop) } else { Ok(()) }
 }
 
 fn repair_rows(

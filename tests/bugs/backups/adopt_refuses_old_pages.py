@@ -1,4 +1,3 @@
-# Expected to fail at times: the store is damaged: store.db fails
 """docs/encryption.md: the recovery key opens an office's `data`. Some pages of the former office's `store.db` have gone
 back. Its successor must be able to read the mail that waits there, if need be after `repair --lose-mail`.
 

@@ -1,4 +1,3 @@
-# Expected to fail at times: there is no way on
 """docs/store.md: if pages of `store.db` lack confirmed writes, `repair --lose-mail` lets the office go on. An old
 `store.db` is put back by itself. It has queued mail that has since been collected.
 
@@ -7,7 +6,7 @@
 
 from rig.keeping import starts
 from rig.network import Network
-from rig.verdict import CONTROL, run, until
+from rig.verdict import CONTROL, run, until, within
 
 
 def test():
@@ -28,8 +27,16 @@ def test():
     office.stop()
     if not CONTROL:
         (office.data / "store.db").write_bytes(old)
-    if not starts(office) and (repair := office.cli("repair", "--lose-mail")).returncode:
-        return f"there is no way on: {repair.err}"
+    if not starts(office):
+        if "--lose-mail" not in (repair := office.cli("repair")).err:
+            return f"`repair` does not ask: {repair.out} {repair.err}"
+        if (repair := office.cli("repair", "--lose-mail", show=True)).returncode or not starts(office):
+            return f"there is no way on: {repair.err} {office.last_words()}"
+    id = office.insist(recipient, b"after the repair")
+    if not within(lambda: id in got or got.extend(recipient.drain()), 120):
+        return f"new mail does not arrive: {office.fate(id)}"
+    if len(got) != len(set(got)):
+        return "collected mail comes again"
 
 
 run(test)

@@ -26,6 +26,7 @@ pub fn rekey(dir: &Path, owner: Owner, key: &DiskKey, recovery_key: &DiskKey) ->
         let db = Database::unlock(database::connect(dir)?, recovery_key)?;
         group_log::refuse_if_behind(&db, dir, recovery_key).map(|()| db)
     };
+    repair::go_on_from_old_copy(dir, owner, recovery_key)?;
     let is_adopted =
         || Result::Ok(Database::unlock(database::connect(dir)?, key)?.totals()?.header.epoch_state == EpochState::Old);
     let old = match repair::open(unchecked, dir, owner, Opener::Successor) {

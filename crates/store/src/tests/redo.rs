@@ -233,3 +233,27 @@ fn a_member_goes_back_no_further_than_its_last_sync_whatever_becomes_of_its_wal(
         }
     }
 }
+
+#[test]
+fn a_repair_goes_on_from_an_old_copy_of_the_database_alone_and_only_if_it_may_lose_mail() {
+    for is_from_before_a_repair in [false, true] {
+        let (dir, mut store, sent) = filled(200);
+        store.checkpoint().unwrap();
+        let old = Killed::now(&dir, &store);
+        if is_from_before_a_repair {
+            drop(store);
+            repair(dir.path(), OWNER, &KEY, false).unwrap();
+            store = open(dir.path(), 2).unwrap().0;
+        }
+        apply(&mut store, sent[..100].iter().map(|&id| settle(id)));
+        accept_new(&mut store, 200..230);
+        store.checkpoint().unwrap();
+        apply(&mut store, [deliver(20)]);
+        let dir = Killed::now(&dir, &store).with(database::FILE, old.file(database::FILE)).damaged(|_| ());
+        assert!(repair(dir.path(), OWNER, &KEY, false).unwrap_err().is_damage());
+        assert!(repair(dir.path(), OWNER, &KEY, true).unwrap().written_off.commits > 0);
+        let (mut store, stored) = open(dir.path(), 3).unwrap();
+        assert_eq!((stored.header.epoch_state, uncollected(&stored).len()), (EpochState::Old, 20));
+        assert!(sent[100..].iter().all(|&id| is_intact(&mut store, id)));
+    }
+}

@@ -89,10 +89,7 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
     if may_mend && (is_small || parity::shows_old_pages(dir)?) {
         mend(dir);
     }
-    // Nothing says which they are, so they would not read as damaged.
-    if opener != Opener::Successor && parity::shows_old_pages(dir)? {
-        return Err(Error::damaged(format!("{} (run `splitmesh repair`)", lack_confirmed_writes("some"))));
-    }
+    let has_unknown_old_pages = opener != Opener::Successor && parity::shows_old_pages(dir)?;
     let mut examined = examine();
     // A bad first page can pass for that of any format.
     let may_have_bad_page = match &examined {
@@ -106,6 +103,10 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         examined = examine();
     }
     let (unchecked, checked) = examined?;
+    // Nothing says which they are, so they would not read as damaged.
+    if has_unknown_old_pages {
+        return Err(Error::damaged(lack_confirmed_writes("some")));
+    }
     let cipher = unchecked.cipher.clone();
     match checked {
         None => drop(replace(unchecked, dir, Loss::History, Ties::default())?),

@@ -27,11 +27,10 @@ def test():
     office.stop()
     if not CONTROL:
         (office.data / "store.db").write_bytes(old)
-    if not starts(office):
         if "--lose-mail" not in (repair := office.cli("repair")).err:
             return f"`repair` does not ask: {repair.out} {repair.err}"
-        if (repair := office.cli("repair", "--lose-mail", show=True)).returncode or not starts(office):
-            return f"there is no way on: {repair.err} {office.last_words()}"
+    if (repair := office.cli("repair", "--lose-mail", show=True)).returncode or not starts(office):
+        return f"there is no way on: {repair.err} {office.last_words()}"
     id = office.insist(recipient, b"after the repair")
     if not within(lambda: id in got or got.extend(recipient.drain()), 120):
         return f"new mail does not arrive: {office.fate(id)}"

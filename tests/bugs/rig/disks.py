@@ -92,6 +92,7 @@ def lose_parity(node):
 
 def seal_page(data, at):
     """Gives the page of `store.db` that begins there a good checksum, as if a bug had written it."""
+    Path(data, "parity").unlink(missing_ok=True)  # It would have been of that page.
     with open(Path(data, "store.db"), "r+b") as file:
         key, page = (os.pread(file.fileno(), count, start) for count, start in [(4, 68), (PAGE - TRAILER, at)])
         if any(key):  # Earlier versions have no checksums.

@@ -7,13 +7,14 @@ use std::os::unix::fs::FileExt;
 
 const BODIES: &str = "bodies";
 const LOG: &str = "redo";
+const WAL: &str = "store.db-wal";
 
-/// The sync of the log fails for the first commit that has a body, and from then on the log takes nothing.
+/// The sync of the log fails for the first commit that has a body, and from then on neither log takes anything.
 fn fail_the_log_after_a_body(disk: &Disk, verdict: Verdict) {
     let (mut has_body, mut has_failed) = (false, false);
     disk.follow(move |call| {
         has_body |= call.is(Kind::Sync, BODIES);
-        if has_failed && call.file == LOG && call.kind != Kind::Read {
+        if has_failed && [LOG, WAL].contains(&&*call.file) && call.kind != Kind::Read {
             return Verdict::Fail;
         }
         has_failed |= has_body && call.is(Kind::Sync, LOG);

@@ -85,7 +85,7 @@ impl Redo {
         let generation = Generation { number, salt: wal.salt(), checksum_key };
         // What is left of the last generation has holes, or the WAL would have its commits.
         if wal.committed().is_empty() && known[0].is_some() {
-            wal::zero_from(&file, 0)?;
+            wal::unless_full(wal::zero_from(&file, 0), || file.set_len(0).and_then(|()| file.sync_all()))?;
         }
         Ok(Self { len: file.metadata()?.len(), file, generation, next_group: 0, frames: 0, end: 0, position: None })
     }

@@ -118,11 +118,7 @@ impl Wal {
             self.file.read_exact_at(&mut chunk, offset)?;
             self.file.write_all_at(&chunk, offset)
         });
-        match written {
-            // An office must start on a full disk, and some file systems need room to overwrite.
-            Err(error) if is_lack_of_room(&error) => self.write_what_the_disk_lacks(end),
-            written => written.and_then(|()| self.file.sync_all()),
-        }
+        unless_full(written.and_then(|()| self.file.sync_all()), || self.write_what_the_disk_lacks(end))
     }
 
     fn write_what_the_disk_lacks(&self, end: u64) -> io::Result<()> {
@@ -139,6 +135,11 @@ impl Wal {
         }
         self.file.sync_all()
     }
+}
+
+/// An office must start on a full disk, and some file systems need room even to overwrite.
+pub fn unless_full(written: io::Result<()>, without_room: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    written.or_else(|error| if is_lack_of_room(&error) { without_room() } else { Err(error) })
 }
 
 pub fn is_sound(header: &Header) -> bool {

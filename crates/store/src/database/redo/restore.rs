@@ -55,7 +55,7 @@ fn trim(dir: &Path, db: &File, generation: Generation, counted: Option<Position>
     let is_short = frames < confirmed;
     if wal::is_sound(&wal.header) && (wal.salt() != generation.salt || is_short && has_been_copied(db, counted)?) {
         // Its pages are older than the database's.
-        wal::overlay(&wal.file, 0, &Header::default())?;
+        wal::unless_full(wal::overlay(&wal.file, 0, &Header::default()).map(drop), || wal.file.set_len(0))?;
     }
     if let Some(at) = bad_frame {
         wal::overlay(&wal.file, wal::offset_of(at), &[0; FRAME_HEADER_BYTES])?;

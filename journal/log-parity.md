@@ -1,5 +1,7 @@
 # A bad block of the log, and the first three pages
 
+[The redo log](one-log.md) has since replaced the sums and the list. The first pages are kept as below.
+
 **Decision.** The write of `commits` that follows each commit of a lone office also carries two sums over the log, what each frame holds, and the row of totals. Each start adds the first two pages. No sync is added.
 
 ## The problem

@@ -18,13 +18,14 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | A log of commands, replayed on the last checkpoint | The first plan. A checkpoint writes `store.db` in place, so a crash in it leaves pages of two moments, on which no command can be replayed. Only the WAL mends that, so the WAL would still need every guard, or a copy of its pages. PostgreSQL's full-page writes and InnoDB's doublewrite buffer exist for this. A lone office's commits also read the free disk, two clocks and the allocator of `bodies`, and pruning, packing and documents are not commands. |
 | A log of the SQL statements, whose rows are sealed already | Deterministic, and small. It has the same need of a whole database beneath it. |
 | Pad members' commits, and put the frames in `commits` | Fixes two losses, and keeps every guard. The count would share a file with what it counts. |
+| A log of each page's changed bytes, after a whole image at its first touch in a generation | Not built. It is the next step for bytes, and needs no determinism. See below. |
 | **A log of pages** | Chosen. It replays on any state of a checkpoint, any number of times, and knows nothing of commands. A log of commands needs it underneath in any case, as members show: they now have both. |
 
 ## The design
 
 - A **generation** is one life of the WAL, from its header to the checkpoint after which SQLite starts it afresh. The redo log is overwritten from its start for each.
 - A **block** is 4,096 bytes: a piece of the WAL and its offset there, the generation, the flush, the database's key and a checksum. A flush is groups of up to 32 blocks, each followed by their XOR. No flush shares a block with another.
-- A flush reads its frames back from the WAL, and checks each against the checksum taken as it was written. A lone store flushes where SQLite asks for a sync, so before any reader sees the commit. A member's syncer flushes twice a second. No checkpoint copies a frame that is not flushed.
+- A flush reads its frames back from the WAL, and checks each against the checksum taken as it was written. A lone store flushes where SQLite asks for a sync, so before any reader sees the commit. A member's syncer flushes twice a second. No checkpoint copies a frame that is not flushed, and the parity takes in none.
 - Room in `redo` is taken before a frame goes to the WAL, so a flush needs none.
 - `commits` is synced after the flush, as before. It now also says where the flush ended.
 - `versions` is synced once in a generation, in place of SQLite's sync of the WAL's header. If it does not know the present generation, a start reads the whole database and holds it against the parity's hash of all pages' versions. That is evidence only if `commits` says that the parity was up to date, and no checkpoint has passed it since.
@@ -52,6 +53,7 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | Bad pages of `store.db` | As before: any two, or eight in a row | As before |
 | Dropped writes of `store.db`, or an old copy | Seen by `versions`, or else by the parity's hash. Mended as bad pages if they are few and known, and else refused. | Seen, and it copies another's. |
 | Failed sync of `redo` | The commit is in doubt. The next flush writes the same blocks again, and none that was confirmed. | It restarts, and the start writes both files again. |
+| Failed read of the WAL in a flush | The commit is in doubt, and is tried again. | The flush waits for the next turn. |
 | Failed sync of `store.db` | As before: the next checkpoint copies all again. | It restarts. |
 | Full disk | The commit is refused before it is whole in the WAL. A start needs no room, but to rebuild a WAL, for which it gives up `ballast`. | The same |
 | WAL or `redo` deleted, emptied or old, after a kill | Nothing: either alone will do. | The same |
@@ -65,3 +67,49 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 - Bodies are erased as before. Erased rows leave `redo` when they leave the WAL: the wipe zeroes the unused part of both, and syncs them.
 - A replay only ever goes forward to the last flush. An extent of `bodies` is released once the commit that frees it is flushed, so no state that a start can reach names it. Content is synced before the flush that names it.
 - Replay is a copy of bytes, so it is deterministic, whatever a command does and whichever version wrote it.
+
+## What a second reader (a model) tried against it
+
+| objection | answer | test, in `tests/redo.rs` |
+| --- | --- | --- |
+| The totals are among the first pages that a checkpoint copies, so they do not show that it ended. | True. With no WAL left, a start holds all pages against the parity's hash. If the parity is lost as well as both logs, a cut checkpoint can pass unseen, as in 0.7. | `a_checkpoint_that_was_cut_off…` |
+| The XOR of three blocks passes a CRC, so mixed attempts could make up a block. | Only sound blocks of one generation and attempt are summed. What they give must still pass SQLite's checksum and the page's. | `blocks_of_two_attempts…`, in `blocks.rs` |
+| A refused commit could come back from the rest of a longer flush. | A later group voids all that earlier ones have from its offset on. A commit is called refused only once another is flushed over it, or both files are cut and synced. | `nothing_comes_back…`, `refused_send_stays.py` |
+| A generation's number can repeat. | It has the WAL's random salt too, and a start goes above every number that the file has. | |
+| If `commits` is old or failing, part of a generation could be laid over a newer database. | True of the first design. The parity now takes in only flushed frames, so a WAL that is behind it is refused. That rests on `parity`: with that lost too, only `versions` can tell. | `old_logs_and_an_old_count…` |
+| A new database must not meet its predecessor's log. | `redo` is shredded when the replacement takes effect, and its blocks have the database's key. | `the_redo_log_of_another_database…` |
+| A killed store of 0.7 with a bad WAL was mended by the deleted code. | It is refused as behind `commits`, and 0.7 can still mend it. | |
+
+## What it costs
+
+Two offices on ext4, with 200 notes of 4,000 bytes one after another, each read and collected. Development builds in turn, on a machine with a load of about 200, so no time is given. Bytes are the kernel's count of what the offices dirtied.
+
+| for a message | 0.7 | now |
+| --- | --- | --- |
+| syncs | 12.67, 12.61, 13.08 | 13.39, 12.57, 13.10 |
+| KB | 265, 263, 270 | 260, 237, 261 |
+
+A commit has the same three syncs, and a generation has one of `versions` for one of the WAL's header. The second copy of each page costs no more bytes than the padding and the sums did: the WAL is overwritten in the cache, and seldom reaches the disk. An office that is mostly idle writes it back too, which was not measured. Nor were members, whose WAL now holds 32 MiB in place of 64, so that both files take the old room.
+
+**Estimates, not built.** A commit is now about nine blocks of `redo` and one of `commits`. With changed bytes only, most would be two and one, as with a log of commands, and the first commit of a generation as now. That pays only with longer generations than nine commits. A block says nothing of what its bytes mean, so only `Flush::run` and `lay_over` would change.
+
+**What is weaker.** After a power cut, two bad blocks in one group cost the commits from there to the last, where 0.7's repair could keep those whose pages had later frames. And a program that opens `store.db` after a power cut, before the office has started, finds a WAL that may be old.
+
+## Wrong guesses
+
+- That a member's failed flush could end it, as a failed sync did. A flush also reads, and `passing_disk_errors_end_nothing` showed a member that copied its database for a passing read error.
+- That a start need not empty SQLite's cache. The copy of the WAL had done that in passing, and a script no longer met its bad sector.
+- That voiding a WAL by zeroing its header needs no room. Where overwrites fail, the file is emptied.
+- That scripts which pass still test something. Those that checkpoint by hand and then spoil a page had their damage undone from `redo`, and a resealed page was found at the start. The rig now removes what would mend them.
+- The first script for members' torn WAL passed on 0.7: under full load the last synced commit is seldom a counted one. With one slow sender it failed in one run of three. `a_member_goes_back_no_further…` tears every block.
+
+## What is left
+
+**Syncs off the path.** `Flush` runs under no lock that a commit needs, and `CommitCount::note` is a call of its own. Content can be synced beside a flush once a start checks the extents of uncounted commits.
+
+**One commit loop.** It was not begun: it changes what a full disk does to every lone office, and could not be tested in the time left. In order:
+
+1. Give a lone office's content the members' path: `Staging` seals it and a local holder writes it, ahead of the commit. `Role::Plain`'s `Bodies` and the branches in `tables.rs` then go.
+2. Move its checks of room out of `Tables` and into the proposer, as `CommandsWithoutRoom` does. The scripts in `room/` are the test.
+3. Have `Committer` build `Proposal`s and call `entries::apply`, with a flush in each commit as a lone member has. Its clock, `slept` and incarnation come as entries do.
+4. Move its doubt, `commit_one_by_one` and `settle_early` into `StoreThread`, and delete `Committer` and `Role`.

@@ -18,4 +18,4 @@ A wrong record would call a sound page bad, so records form a chain, and count o
 We rejected a synced table, which adds a sync to each checkpoint and turns its own dropped write into hundreds of bad pages.
 Tests: `two_dropped_writes_take_no_row_back_over_a_restart` and `a_member_finds_a_dropped_write_after_a_restart`. It costs one small write a checkpoint.
 
-**Left.** A power cut can take the file's end, which leaves the sums' one page. More stale pages than the parity mends [need a repair](old-database-forgets-keys.md).
+**Left.** A power cut could take the file's end, until [it was synced](../one-log.md). More stale pages than the parity mends [need a repair](old-database-forgets-keys.md).

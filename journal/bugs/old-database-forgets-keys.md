@@ -15,4 +15,4 @@ Seen once by an independent tester (a model) in 0.7.0, and reproduced by a devel
 **Cost.** Such an office can refuse sends until its operator repairs it, even if the old pages were only an index's. Each repair reads the database once more.
 
 **Left.** Only the pages in `versions` are known to be old: up to 65,536, and none if that file is lost or cut. The repair mixes old pages with the log's, so a few settled messages that the old copy had can read `corrupt`.
-If the old copy had queued mail, `repair --lose-mail` mostly fails with "too many rows", and `key adopt` fails in about one run of six. Both did so before the fix: `backups/old_database_cannot_be_repaired.py` and `backups/adopt_refuses_old_pages.py`. No fix of those was tried.
+If the old copy had queued mail, `repair --lose-mail` mostly fails with "too many rows", and `key adopt` fails in about one run of six. Both did so before the fix: `backups/old_database_cannot_be_repaired.py` and `backups/adopt_refuses_old_pages.py`. [Both are fixed since](old-database-is-merged-with-a-newer-log.md), and [a lost `versions`](../one-log.md) hides nothing.

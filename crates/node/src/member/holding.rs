@@ -331,7 +331,7 @@ mod tests {
         let named = Named { unadopted: first.clone().collect(), ..Named::default() };
         let holding = Holding::start(1, dir.path(), named, Pins::default()).unwrap();
         let next_offset = || {
-            holding.around_sync(|| Ok(())).unwrap();
+            holding.around_sync(|| io::Result::Ok(())).unwrap();
             let (since, blobs) = (Duration::ZERO, vec![(0, 1)]);
             let put = Put { writer: session, holder: session, is_new_mail: false, leaves_room: 0, since, blobs };
             wait_for(holding.put(put, vec![vec![1].into()])).unwrap()[0]

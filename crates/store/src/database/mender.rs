@@ -117,16 +117,17 @@ impl Mender {
 
     /// SQLite rolls back a commit whose flush has failed.
     pub fn forget_last_commit(&self) {
-        self.files.lock().wal.forget_last_commit();
+        let Files { wal, redo, .. } = &mut **self.files.lock();
+        wal.forget_last_commit();
+        redo.may_have_failed_commit = true;
     }
 
     /// Takes a failed commit out of both files, and needs no room for that.
     pub fn cut_failed_commit(&self) -> Result<()> {
-        self.flush()?;
         let Files { wal, redo, .. } = &mut **self.files.lock();
         wal.file.set_len(wal.file.metadata()?.len().min(wal::offset_of(wal.committed().len() as u64)))?;
         wal.file.sync_all()?;
-        Ok(redo.cut_unused()?)
+        Ok(redo.cut_failed_commit()?)
     }
 
     /// Beyond the last commit, both files have the pages of earlier generations.

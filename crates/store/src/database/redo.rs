@@ -62,6 +62,8 @@ pub struct Redo {
     end: u64,
     /// Of the last flush, which may be of an earlier generation.
     pub position: Option<Position>,
+    /// Until another flush has taken its place.
+    pub may_have_failed_commit: bool,
 }
 
 /// It needs no lock while it runs, but only one may exist at a time.
@@ -87,7 +89,16 @@ impl Redo {
         if wal.committed().is_empty() && known[0].is_some() {
             wal::unless_full(wal::zero_from(&file, 0), || file.set_len(0).and_then(|()| file.sync_all()))?;
         }
-        Ok(Self { len: file.metadata()?.len(), file, generation, next_group: 0, frames: 0, end: 0, position: None })
+        Ok(Self {
+            len: file.metadata()?.len(),
+            file,
+            generation,
+            next_group: 0,
+            frames: 0,
+            end: 0,
+            position: None,
+            may_have_failed_commit: false,
+        })
     }
 
     /// The database has all of the last one. If SQLite has emptied the WAL, this file is emptied too.
@@ -149,7 +160,7 @@ impl Redo {
     pub fn end_flush(&mut self, flush: &Flush, end: u64) {
         assert!(flush.position.generation == self.generation, "SQLite starts its WAL afresh only once all is flushed");
         (self.frames, self.end, self.position) = (flush.position.frames, end, Some(flush.position));
-        self.len = self.len.max(end);
+        (self.len, self.may_have_failed_commit) = (self.len.max(end), false);
     }
 
     /// Writes the bad blocks of the WAL anew, as far as they have been flushed.
@@ -172,13 +183,15 @@ impl Redo {
         wal::zero_from(&self.file, self.end)
     }
 
-    /// Takes away what a failed flush may have left, and needs no room for that.
-    pub fn cut_unused(&mut self) -> io::Result<()> {
-        if self.len > self.end {
+    /// It needs no room. The WAL must be durable, in case a start had none for its flush.
+    pub fn cut_failed_commit(&mut self) -> io::Result<()> {
+        if self.may_have_failed_commit {
             self.file.set_len(self.end)?;
             self.len = self.end;
+            self.file.sync_all()?;
+            self.may_have_failed_commit = false;
         }
-        self.file.sync_all()
+        Ok(())
     }
 }
 

@@ -237,7 +237,8 @@ impl Committer {
 
     /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
     fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&Stall>) -> Result<()> {
-        let network_time = self.signals.network_time();
+        // Under a stall, a commit that only looks up a repeat must change nothing.
+        let network_time = self.signals.network_time().filter(|_| stall.is_none());
         let (mut commit, mut applier, mut answers) = (self.store.begin()?, Applier::default(), Vec::new());
         commit.hear_time(network_time);
         commit.stall(stall.map(|stall| &*stall.cause));

@@ -103,7 +103,8 @@ impl Store {
         if !self.db.is_autocommit() {
             self.db.change("ROLLBACK", [])?;
         }
-        self.db.change("BEGIN", [])?;
+        // A reader can hold the write lock for a moment, and SQLite waits for that only before a transaction has read.
+        self.db.change("BEGIN IMMEDIATE", [])?;
         Ok(Commit {
             totals: self.totals,
             now: self.now(),

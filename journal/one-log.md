@@ -55,7 +55,7 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | Failed sync of `redo` | The commit is in doubt. The next flush writes the same blocks again, and none that was confirmed. | It restarts, and the start writes both files again. |
 | Failed read of the WAL in a flush | The commit is in doubt, and is tried again. | The flush waits for the next turn. |
 | Failed sync of `store.db` | As before: the next checkpoint copies all again. | It restarts. |
-| Full disk | The commit is refused before it is whole in the WAL. A start needs no room, but to rebuild a WAL, for which it gives up `ballast`. | The same |
+| Full disk | The commit is refused before it is whole in the WAL. A start needs no room, but to rebuild a WAL, for which it gives up `ballast`. If that is not enough, it says that it lacks room. | The same |
 | WAL or `redo` deleted, emptied or old, after a kill | Nothing: either alone will do. | The same |
 | `redo` lost and a power cut, or both lost | Nothing if the checkpoint was done. Otherwise the only copy is gone: it refuses, and says so. | It copies another's. |
 | `commits` lost | As before: it goes on as after a restore. | As before |
@@ -99,7 +99,7 @@ A commit has the same three syncs, and a generation has one of `versions` for on
 
 - That a member's failed flush could end it, as a failed sync did. A flush also reads, and `passing_disk_errors_end_nothing` showed a member that copied its database for a passing read error.
 - That a start need not empty SQLite's cache. The copy of the WAL had done that in passing, and a script no longer met its bad sector.
-- That voiding a WAL by zeroing its header needs no room. Where overwrites fail, the file is emptied.
+- That voiding a WAL by zeroing its header needs no room. Where overwrites fail, the file is emptied. Nor may a refused commit cut the WAL needlessly, since the next start has to rebuild it.
 - That scripts which pass still test something. Those that checkpoint by hand and then spoil a page had their damage undone from `redo`, and a resealed page was found at the start. The rig now removes what would mend them.
 - The first script for members' torn WAL passed on 0.7: under full load the last synced commit is seldom a counted one. With one slow sender it failed in one run of three. `a_member_goes_back_no_further…` tears every block.
 

@@ -122,12 +122,15 @@ impl Mender {
         redo.may_have_failed_commit = true;
     }
 
-    /// Takes a failed commit out of both files, and needs no room for that.
+    /// Takes a commit whose flush has failed out of both files, and needs no room for that. No other is whole in either.
     pub fn cut_failed_commit(&self) -> Result<()> {
         let Files { wal, redo, .. } = &mut **self.files.lock();
-        wal.file.set_len(wal.file.metadata()?.len().min(wal::offset_of(wal.committed().len() as u64)))?;
-        wal.file.sync_all()?;
-        Ok(redo.cut_failed_commit()?)
+        if redo.may_have_failed_commit {
+            wal.file.set_len(wal.file.metadata()?.len().min(wal::offset_of(wal.committed().len() as u64)))?;
+            wal.file.sync_all()?;
+            redo.cut_failed_commit()?;
+        }
+        Ok(())
     }
 
     /// Beyond the last commit, both files have the pages of earlier generations.

@@ -185,13 +185,9 @@ impl Redo {
 
     /// It needs no room. The WAL must be durable, in case a start had none for its flush.
     pub fn cut_failed_commit(&mut self) -> io::Result<()> {
-        if self.may_have_failed_commit {
-            self.file.set_len(self.end)?;
-            self.len = self.end;
-            self.file.sync_all()?;
-            self.may_have_failed_commit = false;
-        }
-        Ok(())
+        self.file.set_len(self.end)?;
+        self.len = self.end;
+        self.file.sync_all().inspect(|()| self.may_have_failed_commit = false)
     }
 }
 

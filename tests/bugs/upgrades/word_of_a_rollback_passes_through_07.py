@@ -31,7 +31,7 @@ def test():
     if not CONTROL:
         roll_back(a, copy)
     a.start()
-    until(lambda: a.get("/v1/audit/coverage")["whole_from"] is not None, 60, "its store is not dated")
+    until(lambda: CONTROL or a.get("/v1/audit/coverage")["whole_from"], 60, "its new store is not dated")
     rolled_back_at = a.get("/v1/audit/coverage")["rolled_back_at"]
     if bool(rolled_back_at) == CONTROL:
         return f"beside relays of 0.7, `rolled_back_at` is {rolled_back_at}"

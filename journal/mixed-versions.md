@@ -44,7 +44,9 @@ On a shared machine of 32 cores, with a load of 30 to 200.
 | --- | --- |
 | Longest wait, while the members restart | 4.1 and 4.3 s in the two runs whose output we read |
 | Longest wait in any other step | 0.1 to 0.3 s |
-| A whole run | 52 to 63 s |
+| A whole run | 52 to 69 s |
+| Once the race below was mended, against format 8 | 11 runs of 11 passed |
+| Before that, two runs at once on two shared cores | One passed in 79 s, and the other met the race. Neither stalled. |
 | With 0.6 as the old side | Fails in the first step: `HQ-to-North stalled for 12.3 s, of which 10.0 count` |
 | The rosters, with 0.5 as the reader | Fails at the first file, for its format |
 

@@ -44,3 +44,23 @@ The floors are 81, 82 and 80 ms at p50, and 1,035, 1,063 and 1,087 ms at p99. Wa
 - Fat's further 7% costs every first build seven minutes. Keeping it for packages alone would bring back two programs, of which only one is measured.
 
 A figure from this profile reads about 7% better in CPU than an earlier one of the same code. To compare with an earlier commit, build both with the same two variables.
+
+## Thin LTO with one codegen unit
+
+Thin left room under the four minutes, so fewer units were tried, on another machine of the same kind. Seeds 91004 to 91006 ran in turn, with 16 units first. All mail was read, with no breach.
+
+| | thin, 16 units | thin, 1 unit |
+| --- | --- | --- |
+| cold build, s | not timed here | **295**, once |
+| code, MB | 41.0 | 35.6 |
+| CPU a message, ms | 39.6; 41.6; 40.0 | 38.8; 39.4; 38.7 |
+| of that, relays | 15.0; 15.5; 15.1 | 14.8; 14.9; 14.7 |
+| of that, offices but headquarters | 22.7; 24.0; 22.8 | 22.0; 22.6; 22.0 |
+| headquarters, for each of its own messages, ms | 7.24; 7.60; 7.37 | 7.24; 7.24; 7.14 |
+| p50, ms | 171; 169; 160 | 170; 168; 160 |
+| p50 over the floor | 2.103; 2.079; 1.998 | 2.094; 2.064; 2.001 |
+| p99, ms | 1,464; 1,519; 1,417 | 1,464; 1,528; 1,414 |
+| p99 over the floor | 1.359; 1.357; 1.492 | 1.360; 1.366; 1.488 |
+
+One unit saves 2 to 5% of CPU, and misses the four minutes. Counts between 1 and 16 were not tried.
+The same profile took 12% more CPU here than above, on other seeds and a busier host. So only runs in turn on one machine compare.

@@ -239,8 +239,8 @@ pub struct PartHome {
     pub part: String,
     /// `None` for a plain office.
     pub member: Option<u16>,
-    /// A base URL.
-    pub address: String,
+    /// A base URL. `None` means the caller's own connection, by `api.sock`.
+    pub address: Option<String>,
 }
 
 /// The body of a request that names messages.

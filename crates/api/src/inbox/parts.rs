@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, header};
 use serde::Deserialize;
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// As many as the office's conversations are dealt in, so that one member stores all the mail of each.
 pub const SHARDS: u32 = u64::BITS;
@@ -48,8 +48,7 @@ impl Part {
 /// Together the parts cover the inbox once.
 pub async fn homes(api: App, headers: HeaderMap) -> Result<Json<Parts>> {
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
-    // With no port the caller has come by the folder's socket, for which any name does.
-    let own_url = api.listener.map_or_else(|| "http://localhost".into(), |it| it.url(host.map(without_port)));
+    let own_url = api.listener.map(|it| it.url(host.map(without_port)));
     let Some(group) = api.group() else {
         return Ok(Json(Parts { parts: vec![PartHome { part: "0/1".into(), member: None, address: own_url }] }));
     };
@@ -59,9 +58,13 @@ pub async fn homes(api: App, headers: HeaderMap) -> Result<Json<Parts>> {
         let owner = peers::owner_of(&api, OfficeId(shard)).filter(|owner| listeners.contains_key(owner));
         shards.entry(owner.unwrap_or(group.member)).or_default().push(shard.to_string());
     }
+    let host_of = |member| group.members.iter().find(|each| each.id == member).map(|each| without_port(&each.address));
     let home = |(member, shards): (u16, Vec<String>)| {
-        let host = group.members.iter().find(|each| each.id == member).map(|each| without_port(&each.address));
-        let address = listeners.get(&member).map_or_else(|| own_url.clone(), |listener| listener.url(host));
+        let host = host_of(member);
+        let is_here = host == host_of(group.member) || host.is_some_and(is_loopback);
+        // On this machine, the loopback port of a member elsewhere is anybody's, and would be sent the token.
+        let listener = listeners.get(&member).copied().flatten().filter(|it| is_here || !it.address.ip().is_loopback());
+        let address = listener.map(|it| it.url(host)).or_else(|| own_url.clone());
         PartHome { part: format!("{}/{SHARDS}", shards.join(",")), member: Some(member), address }
     };
     Ok(Json(Parts { parts: shards.into_iter().map(home).collect() }))
@@ -87,4 +90,8 @@ impl Listener {
 
 fn without_port(address: &str) -> &str {
     address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(address, |(host, _)| host)
+}
+
+fn is_loopback(host: &str) -> bool {
+    host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }

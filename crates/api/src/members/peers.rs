@@ -233,9 +233,9 @@ pub async fn reports(api: &Api) -> Vec<Reports> {
     ask_all::<String>(api, &Question::Reports).await.iter().filter_map(|json| serde_json::from_str(json).ok()).collect()
 }
 
-/// Those of the other members that have a port, and answer.
-pub async fn listeners(api: &Api) -> BTreeMap<u16, Listener> {
-    ask_all::<(u16, Listener)>(api, &Question::Listener).await.into_iter().collect()
+/// The other members that answer, each with its port if it has one.
+pub async fn listeners(api: &Api) -> BTreeMap<u16, Option<Listener>> {
+    ask_all::<(u16, Option<Listener>)>(api, &Question::Listener).await.into_iter().collect()
 }
 
 pub async fn answer_questions(api: Arc<Api>, router: Router) {
@@ -282,7 +282,7 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
         }
         Question::RosterUpdates(holding) => postcard::to_stdvec(&fellows::answer(api, &holding).await?),
         Question::FetchRoster => postcard::to_stdvec(&fellows::fetch(api).await),
-        Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener?)),
+        Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener)),
         Question::Request { method, uri, message } => {
             let request = Request::builder().method(&*method).uri(uri).extension(Forwarded);
             let request =

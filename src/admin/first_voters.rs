@@ -26,6 +26,11 @@ pub fn state(mut signatory: Signatory, rosters: &[PathBuf]) -> Result<Report> {
         "nothing was signed: this network has no office yet, or has had voters before. If its mail waits and it is not \
          split, run `splitmesh delegate attest-stopped`"
     );
+    // Any set of relays that has not met the others would then be a quorum.
+    ensure!(
+        !is_first || relays > 0,
+        "nothing was signed: this roster has no relay yet. `roster update` this folder from each operator's, and run this again"
+    );
     signatory.record(roster.sign_first_voters(identity).map(Vec::from_iter))?;
     let line = match is_first {
         true => format!("The roster's {} are the first voters.", count(relays, "relay")),

@@ -54,3 +54,19 @@ The sync that sends such a list ahead of the rotation stays. Without it, a list 
 In the simulator, 12 of 72 relays hold a thief's list while an office that was cut off catches up. All offices end with the honest bans (`a_retired_keys_list_lifts_a_ban_only_where_a_quorum_shows_it`).
 
 **What is left.** With no quorum in reach, such an office keeps its old bans until there is one. A relay that never heard of a ban can still be given the thief's list.
+
+## A second look
+
+An independent tester (a model) tried these on real processes, and found two faults.
+
+- **First voters who are nobody.** With no relay in the delegate's folder, `first-voters` signed for 0 relays. Two halves of the operators that had not met then each had a quorum within 2 s (`first_voters_are_nobody`). It now refuses. 0.7 signed the same unasked, and a network that has run is past the danger. With only some operators' relays the step does no harm: every quorum must include those, and with one and three operators of four, mail moved once the rest came.
+- **The id was handed over after all.** A wrong `--network` was refused with the file's own id, ready to be pasted back. That refusal now leaves it out too.
+
+Nothing was found in these:
+
+| tried | result |
+| --- | --- |
+| The missed list of bans, with all relays and headquarters on 0.7, at one office, at three members, and at a relay | Each takes it. The office keeps it over a restart with no relay, and refuses the retired key's next list. |
+| The same with half of the relays stopped | It takes the list once they are back. |
+| A network that 0.7 made and ran, upgraded signers first. The same with only its relays made by 0.7. | Mail moves throughout. No enrolment in a network that has run prints the step, and a repeat signs nothing. |
+| `operator replace --through`, with 0.7 at either end | It works. |

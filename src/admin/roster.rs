@@ -65,8 +65,8 @@ pub fn run(command: Command) -> Result<Report> {
             let (folder, offered) = (Folder::at(dir), files::read(&source)?);
             let id = offered.network().to_string();
             let is_expected = network.as_ref().is_none_or(|expected| expected.eq_ignore_ascii_case(&id));
-            ensure!(is_expected, "{} is the roster of another network, {id}", source.display());
-            // Anybody can sign a network that lists this folder's key. The error leaves the file's id out, lest it be copied.
+            // Anybody can sign a network that lists this folder's key. The errors leave the file's id out, lest it be copied.
+            ensure!(is_expected, "{} is the roster of another network than `--network` names", source.display());
             ensure!(
                 network.is_some() || folder.roster_path().exists() || !folder.identity_path().exists(),
                 "nothing was taken. A folder's first roster needs `--network ID`, or whoever made the file would choose its \

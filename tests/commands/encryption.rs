@@ -99,7 +99,7 @@ fn a_successor_opens_a_backup_or_the_data_with_the_recovery_key() {
     roster.apply_all(&roster.sign_offices(&delegate, [(id, entry)].into()).unwrap()).unwrap();
     fs::write(&roster_file, file::export(&roster)).unwrap();
     let successor = former;
-    successor.run(&["roster", "update", &roster_file]).ok();
+    successor.run(&["roster", "update", &roster_file, "--network", &roster.network().to_string()]).ok();
     let assert_has_the_mail = || {
         let _running = successor.start();
         assert_eq!(successor.run(&["recv"]).ok().stdout().as_bytes(), WORDS);

@@ -89,8 +89,10 @@ def test():
     signers = (f"--{role}={net.key('key', 'new', '--dir', f'other-{role}')}" for role in ("root", "delegate"))
     net.cli("network", "create", "other.roster", "--name", "Agency", *signers)
     net.cli("network", "sign", "other.roster", "--dir", "other-root", "--yes")
-    printed("roster update", new | {"agency.roster": "other.roster"}, after="delegate succeed")
-    cli("roster", "update", "--dir", "new", "other.roster", names_network=False, show=True)
+    said = printed("roster update", new | {"agency.roster": "other.roster"}, after="delegate succeed").err
+    said += cli("roster", "update", "--dir", "new", "other.roster", names_network=False, show=True).err
+    if net.json("roster", "show", "other.roster")["network"] in said:
+        return "the refusal hands over the id that would make it pass"
     if Path("new/roster").exists():
         return "the successor has joined another network"
     must("roster update", new, after="delegate succeed")

@@ -105,6 +105,22 @@ test("another program on the office's port is not given the token", async () => 
   await tab.sees("Ready to send");
 });
 
+test("nor is one that takes the port between two requests, so that none fails", async () => {
+  const tab = await open(network.office(1));
+  await tab.sees("Ready to send");
+  let seen = 0;
+  await until(() => {
+    // A request whose proof has been given is as good as sent.
+    if (tab.proxy.challengesSeen > tab.proxy.tokensSeen) return false;
+    [seen, tab.proxy.target] = [tab.proxy.tokensSeen, network.office(2).api];
+    return true;
+  });
+  await tab.sees("This page needs your token");
+  assert.equal(tab.proxy.tokensSeen, seen);
+  tab.proxy.target = network.office(1).api;
+  await tab.sees("Ready to send");
+});
+
 test("a token with + and & in it opens the page", async () => {
   const office = network.office(3);
   office.token = "a+b&c=d%41#e/0123456789.abcdefghijklmnopqrstuvwxyz";

@@ -13,6 +13,7 @@ export class Proxy {
   rule = () => "pass";
   url = "";
   tokensSeen = 0;
+  challengesSeen = 0;
   server = createServer((request, response) => this.serve(request, response).catch(() => response.destroy()));
 
   /** @param {string} target */
@@ -78,6 +79,7 @@ export class Proxy {
     const sent = await buffer(request);
     const fate = await this.rule(`${method} ${url}`);
     this.tokensSeen += Number("authorization" in headers);
+    this.challengesSeen += Number(url?.includes("challenge="));
     if (fate === "drop request") return response.destroy();
     if (fate === "bad gateway") return response.writeHead(502).end("<html><h1>502 Bad Gateway</h1></html>");
     const upstream = forward(`${this.target}${url}`, { method, headers, agent: false }).end(sent);

@@ -83,8 +83,8 @@ export function randomId() {
 async function demandProof(token) {
   const name = nameOf(token);
   // The office's own token may hold a dot too, and has no name.
-  if (!(name && (await isProven(token, name))) && !(await isProven(token))) throw new Unproven();
-  isOfficeProven = true;
+  isOfficeProven = Boolean(name && (await isProven(token, name))) || (await isProven(token));
+  if (!isOfficeProven) throw new Unproven();
 }
 
 /**
@@ -111,8 +111,10 @@ async function isProven(token, name) {
  */
 async function requestWith(token, path, options) {
   if (!token || /[^!-~]/.test(token)) throw new Locked();
+  // A plain port can change hands between two requests, and none need fail. But a page that is being left cannot wait.
+  const mayBeAnothers = !isOfficeProven || (location.protocol === "http:" && !options.keepalive);
   // Browsers offer no cryptography over plain HTTP to another machine, where the token is open to the network anyway.
-  if (!isOfficeProven && isSecureContext) await demandProof(token);
+  if (mayBeAnothers && isSecureContext) await demandProof(token);
   const { response, body } = await exchange(`v1/${path}`, {
     ...options,
     headers: { ...options.headers, Authorization: `Bearer ${token}` },

@@ -33,7 +33,27 @@ A warning in `doctor` for each plain port was considered and left out. It could 
 ## What it costs
 
 - The staff page of an office that is run by hand needs a setting. `splitmesh page` says which, and what it risks.
-- `api` in the status can be null. A member with no port is left out of `/v1/parts`, where the one that was asked stands in for it.
+- `api` in the status can be null. So can an `address` in `/v1/parts`.
 - In the package a new office's address is now in one place, the socket unit, and not two.
 
 **What is left.** A plain port that somebody has asked for can still be taken while its office is down. That includes every office from `up`.
+
+## A second look
+
+An independent tester (a model) asked whether anything of ours leads a token to a port that the office does not hold. The commands never use a port. Two other things did.
+
+**`/v1/parts` named ports that were not the office's.** A member with no port called itself `http://localhost`, which is some web server's. And a member's `127.0.0.1:7480` was named to callers on another machine, where that port may now be free (`parts_name_a_port_that_is_anybodys`). Such a part now has the address of the member that was asked, or null. My first fix left those members out, as the first design did. But then each member with no port claims the whole inbox, and readers that each take their own member's part would all get the same mail.
+
+**An open page gave its session away.** It asked for a proof only after a failed request, and it rests for 2 s between requests, or 15 s when hidden. A program that took the port in that time saw no failure, and got four requests with a credential, which can be renewed for ever. The test had always dropped a request first. Over plain HTTP the page now asks before every request, which costs a round trip on the same machine or tunnel. Only the last save of a tab that is closing cannot wait.
+
+That narrows the hole and does not close it. These three follow from reading:
+
+| what remains | why |
+| --- | --- |
+| The port changes hands between a proof and its request | A page cannot tie the two to one connection. |
+| The impostor passes the challenge on to another member | A page cannot see its socket's ends, so it signs those that it is told. |
+| A reload or a bookmark loads the impostor's own page | Nothing of ours runs in it. |
+
+**So is a named plain port beyond any design?** No. A process that outlives the office would hold the port from its first start, and `named_port_taken_while_down` stops an office that has run. Only the time from a boot to that start is beyond help. It stays a known issue, with that script expected to fail.
+
+Under a real systemd, a new office serves the unit's port with `"none"`, also after the package is installed again. With the unit masked it has no port and `doctor` says so. With the unit masked and no `api` at all it stays down, and says what to add. A second office on one machine was told to give its unit "the address in api", which it no longer has.

@@ -11,7 +11,7 @@ process's page.
 to whoever accepts the connection. So only the client or the operating system can prevent it. The commands ask for a proof, and TLS protects
 any client that checks the certificate.
 
-**Test.** `tests/bugs/access/port_taken_while_down.py`, expected to fail.
+**Test.** `tests/bugs/access/named_port_taken_while_down.py`, expected to fail. [A new office has no port](../no-default-port.md), which `port_taken_while_down.py` shows.
 
 **Tried and set aside.** These were thought through and not built. TLS by default needs a certificate that each browser and program trusts,
 and breaks every program that follows the documents. A port under 1024 does that too, and needs a privilege that `splitmesh office` lacks

@@ -281,7 +281,7 @@ impl Index {
         let has = |Term { start, stems, parts }: &Term| {
             let or_stem: String = stems.iter().map(|stem| format!(" OR \"{stem}\"")).collect();
             let or_parts =
-                if parts.is_empty() { String::new() } else { format!(" OR (\"{}\")", parts.join("\" AND \"")) };
+                if parts.is_empty() { String::new() } else { format!(" OR (\"{}\"*)", parts.join("\"* AND \"")) };
             let query = format!("\"{start}\"*{or_stem}{or_parts}");
             format!(" AND number IN (SELECT rowid / {PARTS} FROM words WHERE words MATCH '{query}')")
         };

@@ -7,13 +7,23 @@ use rust_stemmers::{Algorithm, Stemmer};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
-/// What Arabic joins to the front of a word, in this order: a conjunction, a preposition or the mark of the future,
-/// and the article, which loses its first letter after "ل".
+/// What Arabic, Hebrew and Amharic join to the front of a word, in this order: a conjunction, a preposition or the mark
+/// of the future, and the article, which loses its first letter after "ل".
 /// The stemmer leaves most of these on, since any of them may also begin a word.
-const ARABIC_PROCLITICS: [&[&str]; 3] = [&["و", "ف"], &["ب", "ل", "ك", "س"], &["ال", "ل"]];
+const PROCLITICS: [&[&str]; 3] =
+    [&["و", "ف", "ו"], &["ب", "ل", "ك", "س", "ב", "ל", "כ", "מ", "ש", "በ", "ለ", "ከ", "የ"], &["ال", "ل", "ה"]];
 const ARABIC_ARTICLE: &str = "ال";
-/// Kaf and yeh look alike in both, and which is typed depends on the keyboard.
-const PERSIAN_FORMS: [(char, char); 2] = [('\u{6a9}', '\u{643}'), ('\u{6cc}', '\u{64a}')];
+/// Which of these is typed depends on the keyboard: Arabic, Persian, Urdu or Pashto alef, kaf, gaf, heh and yeh, and
+/// the apostrophes that Unicode counts as letters, as in Ukrainian, Uzbek and Hausa.
+const LOOKALIKES: [(&str, char); 7] = [
+    ("\u{671}", '\u{627}'),
+    ("\u{6a9}\u{6aa}", '\u{643}'),
+    ("\u{6ab}", '\u{6af}'),
+    ("\u{6be}\u{6c1}\u{6d5}", '\u{647}'),
+    ("\u{6c3}", '\u{629}'),
+    ("\u{649}\u{6cc}\u{6cd}\u{6d0}\u{6d2}", '\u{64a}'),
+    ("\u{2b9}\u{2bb}\u{2bc}\u{2be}\u{2bf}", '\''),
+];
 const ARABIC_STRETCH: char = 'ـ';
 /// In characters. A longer word is known by its start.
 const LONGEST_WORD: usize = 32;
@@ -35,7 +45,7 @@ fn fold(text: &str) -> String {
         if has_ascii_form(c) {
             folded.extend(any_ascii_char(c).chars().map(|c| c.to_ascii_lowercase()));
         } else if !is_invisible(c) || !folded.ends_with(is_unspaced) {
-            folded.push(PERSIAN_FORMS.iter().find(|(persian, _)| *persian == c).map_or(c, |(_, arabic)| *arabic));
+            folded.push(LOOKALIKES.iter().find(|(forms, _)| forms.contains(c)).map_or(c, |(_, plain)| *plain));
         }
     }
     folded
@@ -111,7 +121,7 @@ fn arabic_stem(word: &str) -> Option<String> {
 
 /// The word, and what is left of it without each run of proclitics that it may have.
 fn readings(word: &str) -> Vec<&str> {
-    ARABIC_PROCLITICS.iter().fold(vec![word], |mut readings, proclitics| {
+    PROCLITICS.iter().fold(vec![word], |mut readings, proclitics| {
         let shorter = readings.iter().flat_map(|word| proclitics.iter().filter_map(|each| word.strip_prefix(each)));
         let shorter: Vec<_> = shorter.filter(|rest| rest.chars().count() > 1).collect();
         readings.extend(shorter);
@@ -120,7 +130,7 @@ fn readings(word: &str) -> Vec<&str> {
 }
 
 /// One word of a search. A message must have a word that starts so, or one that has one of the stems,
-/// or all the parts.
+/// or one that starts with each of the parts.
 pub struct Term {
     pub start: String,
     pub stems: Vec<String>,
@@ -175,7 +185,7 @@ mod tests {
         let matches =
             |term: &Term, word: &str| word.starts_with(&term.start) || term.stems.iter().any(|stem| stem == word);
         let words = words([text]);
-        let has = |part: &String| words.split(' ').any(|word| word == part);
+        let has = |part: &String| words.split(' ').any(|word| word.starts_with(part));
         let has_parts = |term: &Term| !term.parts.is_empty() && term.parts.iter().all(has);
         terms(search).iter().all(|term| has_parts(term) || words.split(' ').any(|word| matches(term, word)))
     }
@@ -188,6 +198,11 @@ mod tests {
         }
         assert!(finds("بشاحنات", "شاحنة") && finds("وقود", "الوقود"));
         assert!(finds("وسنرسل", "نرسل") && finds("الدواء", "والدواء") && !finds("ولد", "بلد"));
+    }
+
+    #[test]
+    fn a_hebrew_or_amharic_word_is_found_behind_its_preposition() {
+        assert!(finds("בבית החולים", "בית חולים") && finds("በሆስፒታል", "ሆስፒታል"));
     }
 
     #[test]
@@ -222,6 +237,26 @@ mod tests {
             assert!(finds(one, other) && finds(other, one), "{one}");
         }
         assert!(!finds("٤٥٦٧", "4568"));
+    }
+
+    #[test]
+    fn a_word_is_found_from_another_keyboard() {
+        let pairs = [
+            ("обʼєкт", "об'єкт"),
+            ("Oʻzbekiston", "O‘zbekiston"),
+            ("ʼyan", "'yan"),
+            ("مستشفى", "مستشفی"),
+            ("موسى", "موسي"),
+            ("ہسپتال", "هسپتال"),
+            ("ګډوال", "گډوال"),
+            ("ٱمرأة", "امرأة"),
+        ];
+        assert_eq!(pairs.map(|(one, other)| finds(one, other) && finds(other, one)), [true; 8]);
+    }
+
+    #[test]
+    fn a_word_with_a_hyphen_is_found_by_the_starts_of_its_parts() {
+        assert!(finds("hand over/back", "hand-over") && finds("check points", "check-point"));
     }
 
     #[test]

@@ -48,3 +48,20 @@ offices the channel `office only` was the alternative: one letter would then hav
 
 So it is not one library: Persian kaf and yeh are a table of two rows. None of the three was timed. The index keeps no positions, so `hand-over` finds any
 letter with both words, and `office-2` one with `office` and `2`. A miss costs more than that.
+
+## What an independent tester (a model) found
+
+**Search** missed 14 of 37 pairs of text and query, in some twenty scripts and languages. The table of two rows now has seven, for the letters of Urdu and Pashto keyboards and for
+the apostrophes that Unicode counts as letters. The parts of `check-point` match the starts of words, and Hebrew and Amharic lose their prepositions as Arabic does.
+Three misses are left: `1,000` for `1000`, `1000` for `1 000`, and `Երևան` for `ԵՐԵՎԱՆ`.
+
+**A letter that a kill cut short** read "Not all sent", the recipient's page counted the parts that it had, and the rest went once. But a program that read the
+inbox could not tell the text from a whole letter. Entries now have the field `letter`, from what the envelope held already.
+
+An open tab finishes such a letter by itself. Having the office's sweep do so was considered and not built, since each of these would need a rule of its own:
+
+- A restored backup would send again the rest of a letter that was finished or cancelled since.
+- The upgrade would send the rest of old letters that their writers have given up.
+- On a full disk, each round would fill the room that incoming mail needs, past the outbox's limits.
+
+**Bulletins** showed nothing. I guessed that the trial uploads for 24 offices, which run at once, would take each other's room. They do not.

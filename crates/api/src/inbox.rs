@@ -20,7 +20,7 @@ use crate::http::long_poll::LongPoll;
 use crate::http::params::{self, Channel, Id, Query, Seconds};
 use crate::members::peers;
 use crate::outbox::staging::PIECE;
-use crate::types::{Code, Collection, InboxChannel, InboxChannels, InboxEntry};
+use crate::types::{Code, Collection, InboxChannel, InboxChannels, InboxEntry, PlaceInLetter};
 use crate::{Api, App};
 use axum::Json;
 use axum::body::Body;
@@ -121,7 +121,7 @@ pub fn is_damaged(office: &Handle, row: &InboxRow) -> bool {
 pub fn entry(
     api: &Api,
     row: &InboxRow,
-    Envelope { filename, content_type, subject, author, meta, .. }: Envelope,
+    Envelope { filename, content_type, subject, author, meta, part, .. }: Envelope,
     claims: &mut EarlierClaims,
 ) -> InboxEntry {
     let (office, message, damaged) = (&api.office, &row.message, is_damaged(&api.office, row));
@@ -146,6 +146,7 @@ pub fn entry(
         damaged,
         cursor: listing::cursor(office.incarnation, message.order),
         redelivered: message.is_redelivered(office.incarnation) || claims.have_had(api, row),
+        letter: part.map(|it| PlaceInLetter { id: format!("{:016x}", it.letter), part: it.index, parts: it.count }),
         attempts: None,
         claim: None,
     }

@@ -204,12 +204,24 @@ pub struct InboxEntry {
     pub damaged: bool,
     pub cursor: String,
     pub redelivered: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub letter: Option<PlaceInLetter>,
     /// Only in the answer to a claim: how often it has been claimed, this time included.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attempts: Option<u32>,
     /// Only there too: the claim's id, for its release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<String>,
+}
+
+/// Marks a message as one of several that a person wrote as one letter, so that its reader can tell what is missing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlaceInLetter {
+    /// The sender's word, and the same for all of the letter's parts.
+    pub id: String,
+    /// From 0.
+    pub part: u16,
+    pub parts: u16,
 }
 
 /// The answer to `GET /v1/inbox/channels`.

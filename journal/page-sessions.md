@@ -21,7 +21,7 @@ that it has not run for five minutes. My first version signed out at that point.
 tests move the browser's clock. Now the office judges the stored credential, by its own.
 
 The MAC's key needs the file `token` as well as the token's digest. With the digest alone, a backup would open the live office. The price is that
-members whose `token` files differ refuse each other's sessions. A member that passes a request on has judged its span, so clocks need not agree.
+members whose `token` files differ refuse each other's sessions. A member that passes a request on has judged its credential, so the keeper checks only the token.
 
 ## Who is at the screen
 
@@ -43,7 +43,32 @@ is stored for its holder.
 A save used to clear a draft's removal, so a late one revived it. It now leaves the mark, and says so in its answer. Refusing it would have made the
 tab fork, which revives the draft under another id. Only a tab whose form still shows the draft forks.
 
+## What an independent tester (a model) found
+
+| showed | change |
+| --- | --- |
+| A tab whose page was not running missed a sign-out, and then opened the mail. | A mark in `localStorage` replaces the broadcast. A stored credential counts only while the mark stands. |
+| A laptop that woke out of the office's reach kept the open letter on its screen. | The page clears itself once it finds that it has slept. The office still judges the credential, so a corrected clock costs only a redraw. |
+| A reloaded page had no Sign out until the office answered. | The button shows whenever the tab has a link. |
+| With different `token` files, the page got 401 at each member but the keeper. `member add` copies the file, but the guide has it changed on every machine in turn. | The keeper takes the first member's word for the MAC, as it did for the span. Deriving the MAC from the office's key would serve a load balancer too, but then changing `token` would end no session. |
+| The guide said that a copied credential holds only until it lapses. | It now says that the copy can be renewed. |
+
+These showed nothing:
+
+- Firefox 153, driven by Marionette, asked for the token after Back from its cache, a duplicated, reopened or unloaded tab, and a session that was restored
+  after a quit or a kill. No test keeps that, since Playwright cannot reach those.
+- Both browsers were stopped for 305 s by the real clock. They locked within 2.5 s of waking, and the unsaved words came back after signing in.
+- Members with clocks ten minutes ahead and behind each served their own sessions, and all refused them after a revocation.
+- A program that took the real port between two requests got no credential from a page that stayed open, nor a token that was typed into it.
+
+"A letter's warning stays…" once timed out in Firefox. It restarted the recipients as soon as Cancel was pressed, and delaying that request by 5 s
+makes it time out. It now waits for the cancel. The first failure left no log, so this is only the likely cause.
+
 ## What is left
 
+- The last save of a page that is being left cannot wait for a proof. A program that has taken a plain port since the page's last request, at most about
+  2 s earlier, gets those words and the credential. Without that save, closing a tab would lose its last words.
+- While another program has the port the page looks locked, and it opens again by itself when the office is back. Sign out prevents that.
+- From reading: behind a load balancer, members need one `token` file and clocks within five minutes.
 - A copy of the credential that is taken within its five minutes can be renewed until the token is revoked. Signing out does not end it.
 - Over plain HTTP to another machine nothing unsaved outlives a reload.

@@ -142,6 +142,8 @@ test("a letter's warning stays until it has gone again to every office that lack
       await tab.press("Send");
       await tab.read("Both");
       await tab.press("Cancel sending");
+      // Recipients that came back before the office had the cancel would get the letter.
+      await until(async () => (await items(owner, "sent"))[0]?.deliveries.every(({ pending }) => !pending));
     }),
   );
   await until(async () => (await items(owner, "sent"))[0]?.deliveries.every(({ state }) => state === "failed"));

@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { renameSync, rmSync } from "node:fs";
 import { test } from "node:test";
-import { network, open, setUp } from "./browser.js";
+import { network, open, setUp, unlock } from "./browser.js";
 import { call, deliver, FAKE_TIME, items, person, splitmesh, until } from "./network.js";
 
 setUp(2);
@@ -100,6 +100,21 @@ test("an open page outlasts a long outage, and one that has not run for that lon
   await until(async () => (await items(owner, "inbox")).some(({ subject }) => subject === "Wanted"));
 });
 
+test("a laptop that wakes out of the office's reach shows no mail", async () => {
+  const owner = person(network.office(2), "sleeps");
+  await deliver(owner, owner, { channel: "sleeps", subject: "A patient" });
+  const tab = await open(owner, owner);
+  await tab.read("A patient");
+  tab.proxy.treat(/./, "drop request");
+  await tab.sees("Not answering");
+  await tab.page.evaluate("{ const now = Date.now; Date.now = () => now() + 3600_000; } 0");
+  await tab.sees("This page needs your token");
+  assert.doesNotMatch(await tab.page.content(), /patient/);
+  // By the office's clock no time has passed, so the laptop's was only corrected.
+  tab.proxy.heal();
+  await tab.sees("A patient", tab.reader);
+});
+
 test("a session ends with its token's suspension, and resuming the token does not bring it back", async () => {
   const owner = person(network.office(2), "suspended");
   const [tab, { renewal }] = [await open(owner, owner), await sessionOf(owner)];
@@ -113,4 +128,36 @@ test("a session ends with its token's suspension, and resuming the token does no
   splitmesh(owner, ["token", "resume", "suspended"]);
   await assert.rejects(sessionOf({ ...owner, token: renewal }), /401/);
   await tab.signIn(owner);
+});
+
+test("signing out also locks a tab whose page is not running just then", async () => {
+  const amina = person(network.office(1), "unloaded");
+  const tab = await open(amina, amina);
+  const [other] = await Promise.all([
+    tab.page.context().waitForEvent("page"),
+    tab.page.evaluate(() => void window.open("/", "", "noopener")),
+  ]);
+  await unlock(other, amina.token);
+  await other.getByText("Ready to send").waitFor();
+  // As in a tab that the browser has unloaded to save memory.
+  const loading = tab.proxy.hold(/main\.js/);
+  await other.evaluate(() => void setTimeout(() => location.reload()));
+  await loading.caught;
+  tab.proxy.heal();
+  await tab.press("Sign out");
+  await until(async () => !(await tab.stored().catch(() => "page~")).includes("page~"));
+  loading.release("pass");
+  await other.locator("#token, #write").filter({ visible: true }).waitFor();
+  assert.ok(await other.locator("#token").isVisible(), "it shows her mail");
+});
+
+test("one can sign out of a reloaded page that the office has not answered", async () => {
+  const tab = await open(network.office(1));
+  tab.proxy.treat(/v1/, "bad gateway");
+  await tab.page.reload();
+  await tab.sees("Not answering");
+  assert.ok(await tab.page.locator("#sign-out").isVisible(), "there is no Sign out");
+  await tab.press("Sign out");
+  tab.proxy.heal();
+  await tab.sees("This page needs your token");
 });

@@ -29,10 +29,10 @@ pub struct Access {
 }
 
 impl Access {
-    pub fn of(tokens: &Arc<Tokens>, secret: &str) -> Result<Self> {
+    pub fn of(tokens: &Arc<Tokens>, secret: &str, is_forwarded: bool) -> Result<Self> {
         let (session, scoped) = if tokens.is_own(secret) {
             (None, None)
-        } else if let Some((span, scoped)) = session::open(tokens, secret)? {
+        } else if let Some((span, scoped)) = session::open(tokens, secret, is_forwarded)? {
             (Some(span), scoped)
         } else {
             (None, Some(in_force(tokens.find(secret))?))

@@ -4,7 +4,7 @@
 use super::Access;
 use crate::error::{Error, Result};
 use crate::http::encoding;
-use crate::members::peers::{catch_up, vouch};
+use crate::members::peers::{Forwarded, catch_up, vouch};
 use crate::office::Answer;
 use crate::types::Code;
 use crate::{Api, App};
@@ -101,6 +101,7 @@ async fn serve(
     next: Next,
 ) -> Result<Response> {
     let (token, need) = (token_of(&request).unwrap_or_default(), need(&request));
+    let is_forwarded = request.extensions().get::<Forwarded>().is_some();
     // The answer to a write has been matched by a majority already.
     let is_read = request.method().is_safe();
     let file_under = |access: &Access| {
@@ -108,9 +109,9 @@ async fn serve(
     };
     // While it waits for the log, it must not count among the few strangers.
     if api.office.group().is_some() {
-        Access::of(&api.tokens, &token).iter().for_each(file_under);
+        Access::of(&api.tokens, &token, is_forwarded).iter().for_each(file_under);
     }
-    let access = admit(api, &token, need).await.inspect(file_under)?;
+    let access = admit(api, &token, need, is_forwarded).await.inspect(file_under)?;
     encoding::check_request(request.headers())?;
     request.extensions_mut().insert(access.clone());
     let run = async |request| {
@@ -185,7 +186,7 @@ impl HttpBody for Guarded {
 }
 
 /// A member may be behind the others, on the mail and on which tokens there are.
-async fn admit(api: &Api, token: &str, need: Need) -> Result<Access> {
+async fn admit(api: &Api, token: &str, need: Need, is_forwarded: bool) -> Result<Access> {
     // Only a scoped token has a dot. Anything else that is not the office's own is refused at no cost to the log.
     let is_own = api.tokens.is_own(token);
     match need {
@@ -194,7 +195,7 @@ async fn admit(api: &Api, token: &str, need: Need) -> Result<Access> {
         Need::Tokens if is_own => {}
         Need::Tokens => catch_up(api).await?,
     }
-    Access::of(&api.tokens, token)
+    Access::of(&api.tokens, token, is_forwarded)
 }
 
 /// What a member must have of the log to answer a request.

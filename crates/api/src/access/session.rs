@@ -70,9 +70,11 @@ fn derive(tokens: &Tokens, owner: Option<&str>, purpose: &str) -> anyhow::Result
 }
 
 /// The span of a true credential, and its token unless that is the file `token`. `None` for anything else.
-pub(super) fn open(tokens: &Tokens, secret: &str) -> Result<Option<(Span, Option<Token>)>> {
+///
+/// A member that passes a request on has checked its MAC, and members' files `token` need not agree.
+pub(super) fn open(tokens: &Tokens, secret: &str, is_forwarded: bool) -> Result<Option<(Span, Option<Token>)>> {
     let Some(claim) = secret.rsplit_once('.').and_then(|(claim, _)| Claim::parse(claim)) else { return Ok(None) };
-    if !Digest::of(secret).matches(&Digest::of(&claim.credential(tokens).map_err(unchecked)?)) {
+    if !is_forwarded && !Digest::of(secret).matches(&Digest::of(&claim.credential(tokens).map_err(unchecked)?)) {
         return Ok(None);
     }
     let token = claim.owner.map(|owner| in_force(tokens.of_owner(owner)));

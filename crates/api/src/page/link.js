@@ -10,14 +10,20 @@ const STORED = "session";
 /** The life that the office gives a stored credential. */
 const LAPSE_MS = 5 * 60_000;
 
-/** Tells this browser's other tabs of a sign-out. */
-const tabs = new BroadcastChannel("sign out");
 let lastRan = Date.now();
 /** Whoever had this link has left. The tab only finishes her work. */
 let isEnding = false;
 /** A page that is being left still runs, and a reload would then stop whatever is to replace it. */
 let isLeaving = false;
 let link = storedLink();
+
+/**
+ * All of the browser's tabs see this mark go at a sign-out, also one that is not running just then.
+ * @param {Link} link
+ */
+function markOf({ writer }) {
+  return `signed in ${writer}`;
+}
 
 /**
  * After Back, a typed address or the reopening of a closed tab, anybody may be at the screen.
@@ -30,7 +36,7 @@ function storedLink() {
   const wasDiscarded = "wasDiscarded" in document && document.wasDiscarded;
   const isReload = kinds.includes("reload") || kinds.includes("replace") || wasDiscarded;
   const stored = JSON.parse(sessionStorage.getItem(STORED) ?? "null");
-  if (stored && isReload) return stored;
+  if (stored && isReload && localStorage.getItem(markOf(stored))) return stored;
   sessionStorage.removeItem(STORED);
   return null;
 }
@@ -45,10 +51,14 @@ export function currentLink() {
 }
 
 /** A page that has not run for long, as in a closed laptop, has only what the office would take from a stored one. */
-export function meansOfRenewal() {
+export function currentRenewal() {
   if (link && Math.abs(Date.now() - lastRan) > LAPSE_MS) delete link.renewal;
   lastRan = Date.now();
-  return link?.renewal ?? link?.credential;
+  return link?.renewal;
+}
+
+export function meansOfRenewal() {
+  return currentRenewal() ?? link?.credential;
 }
 
 /** @param {Session} session */
@@ -72,6 +82,7 @@ export function isScopedLinkWithdrawn() {
 
 /** @param {Link} next */
 export function adoptLink(next) {
+  localStorage.setItem(markOf(next), "yes");
   store(next);
   if (!link) return void ([link, lastRan] = [next, Date.now()]);
   reload();
@@ -86,7 +97,7 @@ export function endLink() {
 }
 
 export function signOut() {
-  tabs.postMessage(link?.writer);
+  if (link) localStorage.removeItem(markOf(link));
   endLink();
 }
 
@@ -107,7 +118,7 @@ function veil() {
   document.querySelector("dialog")?.close();
 }
 
-tabs.addEventListener("message", ({ data }) => data === link?.writer && endLink());
+addEventListener("storage", ({ key, newValue }) => link && key === markOf(link) && !newValue && endLink());
 
 // The browser may keep this document for Back, and paint it again before any script runs.
 addEventListener("pagehide", () => {

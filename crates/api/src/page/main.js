@@ -85,7 +85,6 @@ function showReadiness(label, tone, detail) {
 
 /** @param {string | null} name */
 function showHolder(name) {
-  byId("account", HTMLElement).hidden = false;
   say(byId("holder", HTMLElement), name === null ? words.officeLink : words.linkOf(name));
 }
 
@@ -168,6 +167,9 @@ async function handOver() {
 async function update() {
   const ticket = latest;
   if (link.isLinkEnding()) return handOver().then(() => false);
+  byId("account", HTMLElement).hidden = !link.currentLink();
+  // After a sleep anybody may be at the screen, and the office may be out of reach.
+  if (access && !link.currentRenewal()) clear();
   if (!access) {
     await renewSession();
     await openUnsaved();

@@ -27,10 +27,14 @@ def test():
     office.stop()
     if not CONTROL:
         (office.data / "store.db").write_bytes(old)
-        if "--lose-mail" not in (repair := office.cli("repair")).err:
-            return f"`repair` does not ask: {repair.out} {repair.err}"
-    if (repair := office.cli("repair", "--lose-mail", show=True)).returncode or not starts(office):
+    # At times so few pages are old that the parity mends them.
+    is_whole = (repair := office.cli("repair", show=True)).returncode == 0
+    if not is_whole and "--lose-mail" not in repair.err:
+        return f"`repair` does not ask: {repair.err}"
+    if not is_whole and (repair := office.cli("repair", "--lose-mail", show=True)).returncode or not starts(office):
         return f"there is no way on: {repair.err} {office.last_words()}"
+    if is_whole and [office.insist(recipient, b"note %d" % n) for n in range(700)] != ids:
+        return "`repair` has given up writes unasked"
     id = office.insist(recipient, b"after the repair")
     if not within(lambda: id in got or got.extend(recipient.drain()), 120):
         return f"new mail does not arrive: {office.fate(id)}"

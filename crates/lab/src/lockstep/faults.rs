@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const PAGE: usize = 4096;
-const FAILING_FILES: [&str; 3] = ["/data", "/store.db", "/bodies"];
+const FAILING_FILES: [&str; 4] = ["/data", "/store.db", "/redo", "/bodies"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -215,7 +215,7 @@ impl Nemesis {
 
     async fn fail_syncs(&self, machines: &[Machine]) {
         let mut rng = self.network.world.rng();
-        let (percent, files) = ([10, 40, 100, 100][rng.usize(..4)], FAILING_FILES[rng.usize(..3)]);
+        let (percent, files) = ([10, 40, 100, 100][rng.usize(..4)], FAILING_FILES[rng.usize(..FAILING_FILES.len())]);
         let set = |disk: &mut DiskFaults, is_on| {
             (disk.failed_syncs_percent, disk.failing_files) = (if is_on { percent } else { 0 }, files);
         };
@@ -231,7 +231,7 @@ impl Nemesis {
 
     async fn fail_reads_or_writes(&self, member: Machine) {
         let mut rng = self.network.world.rng();
-        let (percent, files) = ([2, 20, 100][rng.usize(..3)], FAILING_FILES[rng.usize(..3)]);
+        let (percent, files) = ([2, 20, 100][rng.usize(..3)], FAILING_FILES[rng.usize(..FAILING_FILES.len())]);
         let percents = [(percent, 0), (0, percent), (percent, percent)][rng.usize(..3)];
         let set = |disk: &mut DiskFaults, is_on| {
             (disk.failed_reads_percent, disk.failed_writes_percent) = if is_on { percents } else { (0, 0) };

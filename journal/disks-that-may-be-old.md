@@ -34,3 +34,9 @@ A plain store that opens as its office's latest records `may_be_copy`. It stays 
 
 With one of three gone and another rebooted, `replace` needs `--lose-mail`, though usually nothing is lost. So does replacing a member that stays away after all have lost power.
 Four scripts and two tests of exactly those cases gained the flag, and still demand the same outcome. The operators of the two simulators add it when the refusal asks, and their checkers still allow no loss.
+
+## What an independent tester (a model) tried
+
+- One member dies and two run: `replace` needs no flag, for a leader or a follower, and also after another's later crash (`replace_of_one_needs_no_waiver`).
+  If two processes die in the same moment, the one that returns waits as after a reboot, and the flag is needed. It then suspends every scoped token.
+- A kill just after the `outdated` mark appears. The folder never served unasked. If the kill comes before the flag is cleared, the mark must be deleted twice, and the second refusal gives the same advice.

@@ -55,10 +55,31 @@ A stamp from before a sleep would also have set the store's offset back by the s
 - Once a machine has slept, each command reads one more small row until its next start.
 - A member's entry is about 11 bytes longer.
 - A member that starts with no link answers its first sends after 5 s.
-- A hypervisor that makes `MONOTONIC` itself jump ahead is believed. Members always did, and a lone office used to doubt it for deadlines.
+- A hypervisor that makes `MONOTONIC` itself jump ahead is believed for keys and history, as it always was.
 
 ## What is left
 
 Between waking and the relays' first answers, only the machine knows how long it slept. `accepted_at` of mail that is accepted then, and `after_ms` of a step that is recorded then, have its word
 (`miscounted_sleep_with_no_link`). The recipient corrects the date, and calls it an estimate. A true sleep of that length looks the same, and an office with no link must accept mail.
 A receipt that is already in a socket could wait for the relays, and does not.
+
+## What an independent tester (a model) found
+
+| script | 0.7 | the design above | cause, and what was done |
+| --- | --- | --- | --- |
+| `jumped_clock_fails_mail` | passes | two notes of two failed early | All clocks jump three hours. The design had listed that as a cost, but no deadline may pass early. `DoubtClock` again carries the running time before a late turn. The store takes it off its offset, adds it to unstamped deadlines, and counts it back as it does a sleep. |
+| `jumped_follower_fails_mail` | passes | a note failed at the third jump | A follower's proposer added the jump to the time that its office had last heard, before the office had taken a turn. The entry then raised every member's offset. A reading over 2 s old is no longer carried. |
+| `short_miscount_fails_mail` | 30 s passed after 9 s | the same | A miscount under 10 s makes no turn late, so the relays' old readings moved ahead with it. The office now forgets them at any sleep that it notices. |
+| `two_miscounts_cancel_out` | fails | fails | Open. With no link, one sleep is counted too short, mail is accepted, and another is counted too long. The relays bear out only the sum. Never counting a sleep for unstamped mail would end this, and let mail leave late after every true one. |
+
+The two jumps were found by asking of each stated cost whether 0.7 had it, and of each new reader of a clock whether it can run before the office's turn.
+A commit that falls between a jump and that turn still sees the jump, as in 0.7. So does a leader's log.
+
+The claim that no design helps `miscounted_sleep_with_no_link` holds only for answers that are given before the link returns. The office then knows enough to correct the row, and does not.
+
+Nothing was found by these:
+
+- Eight true sleeps, false sleeps and kills in a random order with no link, with a key and a deadline before each (`sleeps_and_restarts_keep_deadlines`).
+- The hold at a starting member, under four senders at another. Its first `accepted` came 0.15 to 0.23 s after it served, against 0.16 to 0.22 s in 0.7. The others' longest wait was 0.12 s, against 0.13 s. That is six restarts each, on loopback.
+
+The simulator's members now put the time that they have heard on each command.

@@ -68,7 +68,7 @@ impl MemberNode {
         let office = Office::new_member(identity, roster, self.config.clone(), post, &stored, Time::ZERO)?
             .with_scratch(HeapScratch);
         let process = MemberProcess { member: self.member, start: context.starts + 1 };
-        let proposer = Proposer { process, entered_in: None, map_version: 0, count: 0 };
+        let proposer = Proposer { process, entered_in: None, map_version: 0, count: 0, heard_time: None };
         self.process = Some(Process { office, line, log_start, proposer, owned: OwnedShards::default(), held: None });
         context.events.after(LOOK_EVERY, Event::Member(process.start, MemberEvent::CheckReadiness));
         Ok(())
@@ -148,6 +148,7 @@ impl Process {
             match task {
                 Task::Apply(command) => {
                     self.proposer.count += 1;
+                    self.proposer.heard_time = self.office.heard_time();
                     self.propose(context, Proposal::Apply(self.proposer, Box::new(command)));
                 }
                 Task::Load(load) => self.propose(context, Proposal::Load(self.proposer.process, load)),

@@ -492,8 +492,12 @@ impl OfficeNode {
                 if process.audience.log().zip(proposer).is_some_and(|(log, by)| !log.admits(context, by, &command)) {
                     return Outcome(issuer, Applied::default());
                 }
+                let store =
+                    store::Context { heard_time: proposer.map_or(store.heard_time, |it| it.heard_time), ..store };
                 let changes = commit::apply(disk, context, &store, process.audience.roster(), &command);
-                for_real_store.extend(self.real_store.is_some().then(|| (Command::clone(&command), changes.clone())));
+                for_real_store.extend(
+                    self.real_store.is_some().then(|| (Command::clone(&command), store.heard_time, changes.clone())),
+                );
                 if let Some(log) = process.audience.log() {
                     log.note(proposer.map(|proposer| proposer.process), &command, &changes);
                 }

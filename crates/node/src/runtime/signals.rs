@@ -15,6 +15,8 @@ use tokio::sync::{broadcast, watch};
 
 /// A quota does not show in the disk's free space, so a refusal is the only sign of it, and it goes stale.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+/// A longer gap since the office's last turn may be a jump of the clock, which the office has yet to notice.
+const HEARD_TIME_LIFE: Duration = Duration::from_secs(2);
 /// A listener that falls further behind reads the store afresh.
 const COMMITS_KEPT: usize = 256;
 
@@ -125,7 +127,8 @@ impl Signals {
 
     /// It leaves out any sleep since the office's last turn, so it can only be behind.
     pub fn network_time(&self) -> Option<Duration> {
-        self.network_time.lock().map(|(at, time)| time + at.elapsed())
+        let (at, time) = (*self.network_time.lock())?;
+        Some(at.elapsed()).filter(|age| *age < HEARD_TIME_LIFE).map(|age| time + age)
     }
 
     pub fn note_usage(&self, store: &Store) {

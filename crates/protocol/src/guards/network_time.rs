@@ -42,7 +42,8 @@ pub(crate) struct NetworkTime {
     /// When the last of the relays that are far ahead of the median became so.
     alarmed_at: Time,
     turn_due_at: Option<Time>,
-    woke_at: Time,
+    /// When it last forgot what it had heard.
+    pub woke_at: Time,
 }
 
 /// Whether the median is behind, as after a pause of the whole machine.

@@ -271,6 +271,10 @@ impl LinkManager {
         self.ping_for_the_time(now, self.guards.clock.answers_lacking(self.jammers()) + 1, NetworkTime::has_answered);
     }
 
+    pub fn time_forgotten_at(&self) -> Time {
+        self.guards.clock.woke_at
+    }
+
     pub fn forget_time(&mut self, now: Time) {
         self.guards.clock.forget(now);
     }

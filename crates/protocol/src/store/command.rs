@@ -214,8 +214,8 @@ pub enum Command {
         #[serde(with = "outline::content")]
         label: Content,
     },
-    /// The machine has slept. Network time is unknown until it is set again.
-    DoubtClock,
+    /// The machine has slept, or so much running time may have been a jump. Network time is unknown until it is set again.
+    DoubtClock(Time),
     /// The sender has the words of these rejections.
     ForgetWords(QueueId, Ranges),
     SetReplyKey(OfficeId, super::GivenKey),
@@ -342,7 +342,7 @@ impl Command {
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetEpochState(_)
             | Self::SetClock { .. }
-            | Self::DoubtClock
+            | Self::DoubtClock(_)
             | Self::Expire { .. }
             | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
@@ -423,7 +423,7 @@ impl Command {
             | Self::Stop
             | Self::SetEpochState(_)
             | Self::SetClock { .. }
-            | Self::DoubtClock
+            | Self::DoubtClock(_)
             | Self::Expire { .. } => None,
         }
     }

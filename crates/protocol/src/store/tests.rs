@@ -241,7 +241,7 @@ fn a_sleep_moves_each_earlier_unstamped_deadline_once_and_only_as_far_as_the_rel
     let accept = |numbers: std::ops::Range<u64>| Command::Accept(numbers.map(deadline).map(due_in).collect());
     run(0, accept(0..2000));
     run(30, accept(2000..3000));
-    run(30, Command::DoubtClock);
+    run(30, Command::DoubtClock(Time::ZERO));
     let count = || Command::CountSleeps { offset: Time::from_secs(1010) };
     run(30, count());
     let tables = run(30, count());
@@ -249,6 +249,19 @@ fn a_sleep_moves_each_earlier_unstamped_deadline_once_and_only_as_far_as_the_rel
     for (id, sent) in &tables.sent {
         let counted = if id.seq < 2000 { 10 } else { 0 };
         assert_eq!(sent.message.deadline, Deadline::Running(Time::from_secs(deadline(id.seq) - counted)));
+    }
+}
+
+#[test]
+fn a_gap_in_running_time_counts_for_a_deadline_only_as_far_as_the_relays_bear_it_out() {
+    for borne_out in [0, 20, 60] {
+        let mut run = sleeper();
+        run(0, Command::Accept(vec![due_in(100)]));
+        let tables = run(0, Command::DoubtClock(Time::from_secs(60)));
+        assert_eq!(tables.header.clock_offset, Some((Time::from_secs(940), false)));
+        let tables = run(0, Command::CountSleeps { offset: Time::from_secs(940 + borne_out) });
+        let deadlines = Vec::from_iter(tables.sent.values().map(|sent| sent.message.deadline));
+        assert_eq!(deadlines, [Deadline::Running(Time::from_secs(160 - borne_out))]);
     }
 }
 

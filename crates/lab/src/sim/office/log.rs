@@ -4,8 +4,8 @@
 
 use crate::sim::context::{Context, Event, Line};
 use crate::sim::member::MemberEvent;
-use splitmesh_protocol::ShardMap;
 use splitmesh_protocol::store::{Admission, Applier, Change, Command, Issuer, Load, MemoryTables, Outgoing};
+use splitmesh_protocol::{ShardMap, Time};
 use splitmesh_roster::Roster;
 use std::convert::Infallible;
 
@@ -23,6 +23,8 @@ pub struct Proposer {
     pub entered_in: Option<u32>,
     pub map_version: u32,
     pub count: u64,
+    /// Network time, as its office had it then.
+    pub heard_time: Option<Time>,
 }
 
 pub enum Proposal {

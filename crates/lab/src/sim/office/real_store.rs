@@ -76,13 +76,13 @@ impl RealStore {
         self.running.as_mut()
     }
 
-    /// Each command comes with what the model made of it.
-    pub fn commit(&mut self, context: &store::Context, batch: &[(Command, Vec<Change>)]) -> Result<()> {
+    /// Each command comes with the time that its office had heard, and with what the model made of it.
+    pub fn commit(&mut self, context: &store::Context, batch: &[(Command, Option<Time>, Vec<Change>)]) -> Result<()> {
         let Some((store, _)) = self.at(context.now) else { return Ok(()) };
         store.set_clock(Clock::stopped_after_sleep(context.now, context.slept));
         let mut commit = store.begin()?;
-        commit.hear_time(context.heard_time);
-        for (command, expected) in batch {
+        for (command, heard_time, expected) in batch {
+            commit.hear_time(*heard_time);
             let changes = commit.apply_logged((context.wall_clock, context.limits), command)?;
             ensure!(format!("{changes:?}") == format!("{expected:?}"), "{command:?} gave {changes:?}");
         }

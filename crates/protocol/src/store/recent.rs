@@ -11,8 +11,8 @@ pub struct Recent {
     /// The position of the first digest, and the start of its run.
     first: u64,
     first_start: u64,
-    /// One for each position, and zero if nothing was delivered there. A number would take up to ten bytes of a row.
-    digests: Vec<[u8; 8]>,
+    /// One for each position, and zero if nothing was delivered there.
+    digests: Vec<u64>,
     /// A bit for each digest that goes on with the run before it.
     linked: u64,
 }
@@ -24,13 +24,13 @@ impl Recent {
     pub(crate) fn push(&mut self, new: Run) {
         let is_kept = |run: &Run| run.last < new.last && new.last - run.last < Self::POSITIONS;
         let oldest = self.runs().find(is_kept).unwrap_or(new);
-        let (nth, dropped) = (new.last - oldest.last, oldest.last.saturating_sub(self.first).min(Self::POSITIONS - 1));
-        self.digests.drain(..self.digests.len().min(dropped as usize));
-        self.digests.resize(nth as usize, [0; 8]);
-        self.digests.reserve_exact(1);
-        self.digests.push(new.digest.to_le_bytes());
-        self.linked = (self.linked >> dropped) & ((1 << nth) - 1) | u64::from(new.start < new.last) << nth;
-        (self.first, self.first_start) = (oldest.last, oldest.start);
+        let digests = vec![0; (new.last - oldest.last + 1) as usize];
+        let mut next = Self { first: oldest.last, first_start: oldest.start, digests, linked: 0 };
+        for run in self.runs().filter(is_kept).chain([new]) {
+            next.digests[(run.last - next.first) as usize] = run.digest;
+            next.linked |= u64::from(run.start < run.last) << (run.last - next.first);
+        }
+        *self = next;
     }
 
     pub(crate) fn positions(&self) -> usize {
@@ -40,8 +40,7 @@ impl Recent {
     /// In order.
     pub(crate) fn runs(&self) -> impl Iterator<Item = Run> {
         let mut start = self.first_start;
-        let digests = self.digests.iter().map(|bytes| u64::from_le_bytes(*bytes));
-        digests.zip(0..Self::POSITIONS).filter(|(digest, _)| *digest != 0).map(move |(digest, nth)| {
+        self.digests.iter().zip(0..).filter(|(digest, _)| **digest != 0).map(move |(&digest, nth)| {
             let last = self.first + nth;
             if self.linked >> nth & 1 == 0 {
                 start = last;

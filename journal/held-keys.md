@@ -41,3 +41,9 @@ The same delay kept the test above failing once the list was built, since its sh
 ## Tests
 
 The simulator's `sealing_keys`.
+
+An independent tester (a model) added `stuck_report_keeps_only_its_own_key`, on real processes: a recipient with members, a mailbox with members, and a mailbox of 0.7 that is then upgraded.
+The report always arrived. Later keys went in the first two cases, and stayed in the third.
+
+Two tries to show an erased key by putting an old copy of the mailbox back failed: the recipient neither showed that copy's note nor warned of it. So the script reads the length of the keys' row.
+An office cannot tell whether a parcel that it cannot open has come before, so its warning now says "if it has yet to arrive".

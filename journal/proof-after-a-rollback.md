@@ -39,8 +39,8 @@ waste the answer, and waiting for ever would stick with a recipient of 0.7. So a
 
 **Logs of 0.7** keep their effects. The flag in their evidence is still read, and nothing sets it.
 
-**Checkers.** Both of the lab's called this doubt a breach, though the promises allow it. The simulator's now allows it only after 64 later numbers in that channel which the restored disk lacks.
-The record's allows it only for a message that a restore brought back from before it was read.
+**Checkers.** Both of the lab's called this doubt a breach, though the promises allow it. At first the simulator's allowed it only after 64 later numbers in that channel which the restored disk lacks.
+The record's allowed it only for a message that a restore brought back from before it was read.
 
 ## Replays
 
@@ -63,3 +63,40 @@ Both silent cases warn `held_mail_dropped`, but only for messages. The old text 
 
 The simulator's `proofs`, `a_replay_after_the_rollback_of_deliveries_that_no_relay_heard_of_is_marked` and `a_members_restart_marks_no_held_mail_though_all_once_lost_power`;
 `a_thiefs_later_mail_covers_no_forgery_from_a_sender_that_may_have_gone_back`; the scripts `restored_sender_fails_collected_mail`, `restored_sender_and_07`, `lost_row_fails_earlier_mail` and the two `office_drops_held_mail`.
+
+## What an independent tester (a model) tried
+
+**All three allowances were wider than the design.**
+
+| allowance | what it also excused | now |
+| --- | --- | --- |
+| Doubt after a restore, in the simulator | It counted numbers, which other channels use up too, and from the message, so a backlog counted. It gave cause for any `superseded`, also with no doubt. | Only `maybe_delivered` for delivered mail, 64 positions past the last of its run that the disk has |
+| Mail sealed before a crashed office heard the time | `maybe_delivered`, and marks on mail that came directly | Only the mark, on mail from a mailbox |
+| Doubt after a restore, in a record | Any message that the restore brought back | Only if 64 more messages or pieces of that pair follow |
+
+The planted bugs `SendersEndIgnored` and `ReplayDoubtNeverEnds` show that the first two still catch a needless doubt or mark.
+
+**No wrong fate was found** in 42 drawn histories with files, cancels and rejections on both sides of a backup, 12 of them by a mailbox.
+A member that fails within half a second of an inquiry takes the sender's end with it. The answer then comes a shift later, and is right.
+Killed members of 0.7 replay a log of deliveries, receipts and forgotten cursors (`log_of_07_with_receipts_and_watermarks`). No real log with `PassCollected` was tried.
+
+**The digests cost more than was worked out**, since a row gives a number up to ten bytes. A store in memory took and collected notes of 300 bytes, 100 in a commit,
+from cursors that had 64 deliveries each. It was a development build on a busy machine, with three runs of each.
+
+| form | row, bytes | 1 sender: µs a message | 3,000 senders: µs | and bytes written |
+| --- | --- | --- | --- | --- |
+| No digests | 73 | 19, 18, 19 | 33, 30, 40 | 18,400 |
+| As numbers | 695 | 19, 21, 18 | 46, 44, 53 | 23,300 |
+| Eight bytes each, changed in place | 594 | 17, 19, 21 | 52, 47, 53 | 23,100 |
+
+From those sizes, a page holds 5 busy cursors and not about 45, and each takes 512 bytes of memory beside its 232. With 3,000 senders of 64 busy cursors that is 98 MB.
+The 13 µs are under 1% of a hub's 1.6 ms for a note, and about 6% of the 204 µs of a crowd on one core. No whole hub was measured.
+A collect rewrites no cursor, and the members' log carries digests only in a watermark: by estimate 10 to 20 KB at its limits, for every 32 forgotten cursors.
+
+The fixed width was committed and taken out again. These were not built:
+
+| smaller form | why not |
+| --- | --- |
+| 16 positions | A quarter of the cost, but doubt after 16 later messages |
+| Half of each digest | A thief with the store could search for a match. |
+| A fingerprint of 32 bits under the recipient's secret | Half the cost. The sender would have to ask with its digest, which is a new exchange. |

@@ -14,6 +14,10 @@ pub enum Bug {
     FalseMarks,
     /// No message is ever marked as a possible repeat.
     MissingMarks,
+    /// After a crash, all later held mail is marked `redelivered`.
+    ReplayDoubtNeverEnds,
+    /// A recipient shows no run that ends where a restored sender's rows do.
+    SendersEndIgnored,
     /// Every key has the same bytes.
     KeyUsedTwice,
     /// Columns of stock are spent again by the next message.

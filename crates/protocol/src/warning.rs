@@ -109,7 +109,7 @@ pub enum Unopened {
     KeyHasEnded,
     #[error(
         "it was sealed for a store or a key that this office no longer has, as after a restore or a move: \
-         it comes again by itself once that office is on"
+         if it has yet to arrive, it comes again by itself once that office is on"
     )]
     SealedForAnother,
 }

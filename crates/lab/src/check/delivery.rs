@@ -5,6 +5,8 @@ use super::{Promise, Verdict};
 use crate::record::{Received, Record, Sent, Sha256, State};
 use crate::workload::{Message, Stream, Workload};
 use rustc_hash::FxHashMap;
+use splitmesh_protocol::store::Recent;
+use splitmesh_sharing::Piece;
 
 /// Each traffic row with what its client recorded.
 pub struct Rows<'a> {
@@ -167,13 +169,21 @@ impl Reads<'_> {
 
     /// Whether a message that was read may fail. Its recipient must have lost the record of delivering it, and its
     /// sender must admit the doubt, unless it has itself forgotten what it did with the message. A sender may also doubt
-    /// a message that a restore has brought back from before it was read.
+    /// a message that a restore has brought back from before it was read, if enough mail followed to push out its digest.
     fn nobody_could_know(&self, row: usize, read_ms: f64) -> bool {
         let message = self.rows.message(row);
         let forgot = |office| self.history.may_have_forgotten(office, message.at_ms, read_ms);
         let admits_doubt = self.rows.sent[row].maybe_delivered;
         let is_brought_back = forgot(message.from) && self.history.times_restored_with(message.from, message.at_ms) > 0;
-        forgot(message.to) && (admits_doubt || forgot(message.from)) || admits_doubt && is_brought_back
+        forgot(message.to) && (admits_doubt || forgot(message.from))
+            || admits_doubt && is_brought_back && self.is_buried(row)
+    }
+
+    /// Mail of any channel counts, since it can make the recipient forget a cursor.
+    fn is_buried(&self, row: usize) -> bool {
+        let Message { from, to, .. } = self.rows.message(row);
+        let later = self.rows.workload.traffic[row + 1..].iter().filter(|it| (it.from, it.to) == (from, to));
+        later.map(|it| it.bytes.div_ceil(Piece::LEN as usize).max(1) as u64).sum::<u64>() >= Recent::POSITIONS
     }
 
     /// A message that is still on its way when the run ends is late, which breaks no promise.

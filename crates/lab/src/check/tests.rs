@@ -151,9 +151,16 @@ fn a_failed_message_may_have_been_read_only_if_an_office_forgot_that_and_the_dou
     assert_eq!((verdict.excused.failed_yet_read, verdict.marks.maybe_delivered), (1, 1));
     expect(&[], "11001,snapshot,a,\n20000,wipe,b,\n20000,restore,a,\n", fail(false));
     expect(&[Promise::ExactlyOnce], "20000,wipe,b,\n", fail(false));
-    expect(&[], "11001,snapshot,a,\n20000,restore,a,\n", fail(true));
-    expect(&[Promise::ExactlyOnce], "11001,snapshot,a,\n20000,restore,a,\n", fail(false));
-    expect(&[Promise::ExactlyOnce], "18000,snapshot,a,\n20000,restore,a,\n", fail(true));
+    let fail_before = |pieces: usize, maybe_delivered| {
+        move |case: &mut Case| {
+            case.workload.traffic[2].bytes = pieces * splitmesh_sharing::Piece::LEN as usize;
+            fail(maybe_delivered)(case)
+        }
+    };
+    expect(&[], "11001,snapshot,a,\n20000,restore,a,\n", fail_before(64, true));
+    expect(&[Promise::ExactlyOnce], "11001,snapshot,a,\n20000,restore,a,\n", fail_before(63, true));
+    expect(&[Promise::ExactlyOnce], "11001,snapshot,a,\n20000,restore,a,\n", fail_before(64, false));
+    expect(&[Promise::ExactlyOnce], "18000,snapshot,a,\n20000,restore,a,\n", fail_before(64, true));
     for faults in ["20000,wipe,a,\n", "20000,kill,b,\n21000,start,b,\n", "18000,snapshot,b,\n20000,restore,b,\n"] {
         expect(&[Promise::ExactlyOnce], faults, fail(true));
     }

@@ -40,6 +40,8 @@ struct MessageFacts {
     row: usize,
     /// Its place in the order of acceptance.
     serial: usize,
+    /// In its queue. That of a file is its last piece's.
+    position: u64,
     /// In true time.
     deadline: Nanos,
     cancelled: bool,
@@ -200,8 +202,8 @@ impl Checker {
         let (id, serial) = (message.id, self.messages.len());
         self.trace(format_args!("row {row} is {id}, position {} of {:x?}", message.position, message.stream));
         let deadline = submitted.saturating_add(nanos(self.requests[row].deadline));
-        let facts =
-            MessageFacts { row, serial, deadline, accepted_for_start: self.last_start_met(id), ..Default::default() };
+        let (position, accepted_for_start) = (message.position, self.last_start_met(id));
+        let facts = MessageFacts { row, serial, position, deadline, accepted_for_start, ..Default::default() };
         if self.messages.insert(id, facts).is_some() {
             self.breach(Promise::ExactlyOnce, format_args!("two messages have the id {id}"));
         }

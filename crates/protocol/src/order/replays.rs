@@ -4,6 +4,7 @@
 
 use crate::store::Stored;
 use crate::{Incarnation, Time};
+use splitmesh_planted::{Bug, is_planted};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Replays {
@@ -30,7 +31,7 @@ impl Replays {
         if is_forgotten && !std::mem::replace(&mut self.is_living_forgotten, true) {
             self.until = Some(Time::MAX);
         }
-        if self.until == Some(Time::MAX) {
+        if self.until == Some(Time::MAX) && !is_planted(Bug::ReplayDoubtNeverEnds) {
             self.until = network_time.or(self.until);
         }
     }

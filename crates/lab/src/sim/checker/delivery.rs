@@ -7,7 +7,7 @@ use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Content, Era};
 
 impl Checker {
-    pub fn delivered(&mut self, id: MessageId, known: Known, in_doubt: bool, era: Era) {
+    pub fn delivered(&mut self, id: MessageId, known: Known, in_doubt: bool, is_direct: bool, era: Era) {
         let Some(facts) = self.messages.get(&id) else {
             if !self.sender(id).stolen {
                 self.breach(Promise::SameBytes, format_args!("{id} was delivered, and nobody sent it"));
@@ -29,7 +29,7 @@ impl Checker {
         if let Some(later) = known.last_delivered.filter(|&last| self.is_before(id, last)) {
             self.breach(Promise::Order, format_args!("{id} was delivered after {later}"));
         }
-        if in_doubt && !self.may_be_in_doubt(id) {
+        if in_doubt && !self.may_be_in_doubt(id) && (is_direct || !self.was_sealed_while_blind(id)) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} is marked `redelivered`, and cannot be a repeat"));
         }
         if first_time {

@@ -1,6 +1,6 @@
 //! When `redelivered` and `maybe_delivered` may be set, and when they may be missing.
 
-use super::{Checker, OfficeFacts};
+use super::{Checker, MessageFacts, OfficeFacts};
 use crate::sim::events::{Nanos, SECOND};
 use splitmesh_protocol::store::{Floor, Recent};
 use splitmesh_protocol::{Incarnation, MessageId};
@@ -69,11 +69,7 @@ impl Checker {
 
     /// Whether it was under way to a start of its recipient that crashed, or whose disk has gone back since.
     pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
-        if self.was_sealed_while_blind(id)
-            || self.may_be_in_another_store(id)
-            || self.may_have_left_unrecorded(id)
-            || self.may_be_lost_to_both(id)
-        {
+        if self.may_be_in_another_store(id) || self.may_have_left_unrecorded(id) || self.may_be_lost_to_both(id) {
             return true;
         }
         let (recipient, contacts) = (self.recipient(id), self.contacts.get(&(id.from, id.to)));
@@ -83,7 +79,7 @@ impl Checker {
     }
 
     /// Until it has heard the time, an office that has crashed cannot tell what a lost run may have opened.
-    fn was_sealed_while_blind(&self, id: MessageId) -> bool {
+    pub(super) fn was_sealed_while_blind(&self, id: MessageId) -> bool {
         let times = self.messages[&id].first_sealed_at.zip(self.recipient(id).blind_until);
         times.is_some_and(|(sealed_at, until)| sealed_at <= until.saturating_add(SEAL_DATE_ERROR))
     }
@@ -133,16 +129,21 @@ impl Checker {
         facts.resurrected && facts.below_watermark || self.has_no_proof_against_floor(id)
     }
 
-    /// Its sender has gone back to before it heard of it, and so much mail that that disk lacks has followed it that the
-    /// recipient may no longer have its digest.
+    /// It was delivered, and its sender has gone back to before it heard so. The last digest of its run that that disk can
+    /// check is then no longer among those that the recipient keeps.
     pub(super) fn may_be_past_proof(&self, id: MessageId) -> bool {
-        let mut later = self.messages.iter().filter(|(other, facts)| {
-            (other.from, other.to, other.incarnation) == (id.from, id.to, id.incarnation)
-                && other.seq >= id.seq + Recent::POSITIONS
-                && facts.forgotten
-                && facts.delivered.is_some()
-        });
-        self.messages[&id].sender_went_back && later.any(|(other, _)| self.channel(*other) == self.channel(id))
+        let own = &self.messages[&id];
+        let is_in_queue =
+            |other: MessageId| other.incarnation == id.incarnation && self.channel(other) == self.channel(id);
+        let queue = self.messages.iter().filter(|(other, facts)| facts.serial >= own.serial && is_in_queue(**other));
+        let mut queue = Vec::from_iter(queue.map(|(_, facts)| facts));
+        queue.sort_by_key(|facts| facts.position);
+        let checkable = queue.iter().take_while(|facts| facts.delivered.is_some() && !facts.forgotten).last();
+        let last = queue.iter().rfind(|facts| facts.delivered.is_some() && facts.forgotten);
+        let is_out_of_reach = |last: &&MessageFacts| {
+            last.position >= checkable.map_or(own.position, |it| it.position) + Recent::POSITIONS
+        };
+        own.sender_went_back && own.delivered.is_some() && last.is_some_and(is_out_of_reach)
     }
 
     /// No disk that is left may know that it was delivered, and one may not know that it has gone back.

@@ -79,6 +79,9 @@ impl Checker {
             Progress::Failed { maybe_delivered: true, .. } if !may_have_lost_track && !self.may_be_past_proof(id) => {
                 Some("though its fate is known")
             }
+            Progress::Failed { reason: Reason::Superseded, maybe_delivered: true } if self.may_be_past_proof(id) => {
+                None
+            }
             Progress::Failed { reason, .. }
                 if [Progress::Overdue(reason), Progress::Withheld(reason)].contains(&before) =>
             {
@@ -98,7 +101,7 @@ impl Checker {
             Reason::Cancelled => facts.cancelled,
             Reason::Corrupt => facts.damaged,
             Reason::RecipientRevoked => self.recipient(id).ever_revoked,
-            Reason::Superseded => facts.resurrected || self.has_no_proof_of_order(id) || self.may_be_past_proof(id),
+            Reason::Superseded => facts.resurrected || self.has_no_proof_of_order(id),
             Reason::Incomplete => {
                 facts.resurrected
                     || self.recipient(id).went_back_after.is_some()

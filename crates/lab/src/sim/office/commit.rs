@@ -36,11 +36,11 @@ pub fn apply(
         }
     }
     // A file is delivered with its last piece, and only if the store has kept that.
-    if let Command::Deliver { id, ref content, in_doubt, era, .. } = *command
+    if let Command::Deliver { id, ref content, in_doubt, is_direct, era, .. } = *command
         && content.envelope.piece.is_none_or(|piece| piece.is_last() && disk.tables.header.received > received)
     {
         let known = disk.history.add(id, Stream::by_name(&content.envelope));
-        context.report(move |checker| checker.delivered(id, known, in_doubt, era));
+        context.report(move |checker| checker.delivered(id, known, in_doubt, is_direct, era));
     }
     for (id, before) in touched {
         if let Some(progress) = disk.progress(id).filter(|progress| *progress != before) {
@@ -123,6 +123,7 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
         Command::SetWatermark(sender, store::Watermark { floor, .. }) => {
             context.report(move |checker| checker.watermarked(sender, office, floor));
         }
+        Command::TakeParcel { .. } => context.count("parcel taken"),
         Command::ForgetCursor(_) => context.count("cursor forgotten"),
         Command::Heal { .. } => context.count("damaged body fetched again"),
         Command::Cancel(id) => context.report(move |checker| checker.cancelled(id)),

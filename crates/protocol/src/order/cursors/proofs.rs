@@ -4,6 +4,7 @@ use super::{Cursors, Queue};
 use crate::order::QueueKey;
 use crate::store::{Authors, Trail};
 use crate::wire::QueueAck;
+use splitmesh_planted::{Bug, is_planted};
 
 /// For one queue.
 pub(super) struct Proofs<'a> {
@@ -27,7 +28,8 @@ impl Cursors {
         let collected = || self.watermark().collected.iter().filter(|it| it.queue == key);
         let forgotten: Trail = collected().flat_map(|it| it.recent.runs()).collect();
         let is_behind = (1..cursor.next).contains(senders_end) || *senders_end > 0 && forgotten.runs().next().is_some();
-        let earlier = is_behind.then(|| cursor.recent.runs().chain(forgotten.runs()));
+        let earlier =
+            (is_behind && !is_planted(Bug::SendersEndIgnored)).then(|| cursor.recent.runs().chain(forgotten.runs()));
         Proofs {
             kept: &cursor.trail,
             cut_short: earlier.into_iter().flatten().filter(|run| run.last < *senders_end).collect(),

@@ -20,6 +20,7 @@ The cause was one. Two places each held what *grants* access, and either could b
 | `restore`, `key adopt`, `--lose-mail`, a revocation that failed | The command writes the file. |
 | A copy of a plain office's or a lone member's `data` | The database's inode |
 | A copy of a member's whole folder, unless the others have run on since | The inode of `revocations`, and the incarnation in which it last served |
+| Members that go on without a majority's logs | A note in the log's era |
 | A snapshot, or a disk that another has replaced | The relays' memory of starts, or the roster's epoch |
 
 A peer's word makes the store claim a new epoch too, but suspends nothing. A stolen office could otherwise lock out headquarters' staff at each start.
@@ -48,18 +49,36 @@ A mark in the store says that this has been done. Without it, a file that is put
 - Prometheus's token is suspended with the rest, so the first alert is `Down`.
 - It is not shorter. We had guessed 200 lines more and 600 fewer. The import alone is over 200, and stays for as long as 0.7's folders must open.
 
+## What a tester found
+
+An independent tester (a model) tried this on real processes.
+
+| find | fix |
+| --- | --- |
+| Two of three members lost their disks, and were set up again from saved files with no command. A token that only they had revoked worked again, also once the relays had answered (`lost_disks_revive_a_token`). | The next row's. |
+| `--lose-mail` told one or two members. Of five, another served the revoked token before the log brought the word (`untold_member_revives_a_token`). | The member that draws an era notes in it that logs were lacking. Nobody can serve in an era without knowing it, so each suspends first. Later eras inherit the note, so a crash does not drop it. |
+| A lone member on a copy of `data` was killed between its first commit and serving. The next start saw no copy (`killed_lone_member_revives_a_token`). | The checkpoint says that it is alone, before anything is committed. |
+| The guide said that `token revoke` needs no free disk. Members whose reserve is gone too cannot log it. They fail aloud, and serve nobody meanwhile. | The guide. |
+
+Every new era is in doubt, as after a power cut, so that alone must not suspend. `--lose-mail` still writes its file, since one empty disk beside one old one shows nothing.
+
+Nothing came of these: a kill and a power cut at every sync of the import and of a revocation at a stopped office; a crash, `repair`, growth, the loss of each member, a reboot of all and shrinking; and an old disk that returns after a restore elsewhere, with relays that have forgotten.
+One power cut did seem to suspend every token. The rig had given a file with two names two inodes.
+
 ## What remains
 
-1. **A snapshot that nobody can show.** If the whole disk goes back with its inodes, as a virtual machine's does, the office's files are those of an innocent history in which it was only switched off. Only the relays know better.
-   Until they have answered, the revoked token reads the mail that the snapshot had, and can queue mail. If too few of them remember the office, or it is killed between their answer and the next write, it is never noticed.
-   The same holds for a snapshot that was taken between a restore and its first link, since such a store expects to have missed starts. For members, every member's disk must go back.
-2. **A person can resume the wrong token**, if both `revocations` and the later `data` are gone. Nothing then knows of the revocation.
-3. **`--lose-mail` tells one or two members.** The others hear through the log, a moment after those serve.
+1. **A snapshot, while the office has no link.** Its files are those of an innocent history in which it was only switched off. The refutations: to hold tokens until the relays answer ends offline work, and a counter in a TPM or on a second disk goes back with a virtual machine.
+2. **A snapshot that the relays cannot show.** They remember only starts. So a snapshot of a *running* office that goes back before its next start is never noticed, though every relay is up (`snapshot_in_a_run_revives_a_token`).
+   Nor is one if too few remember the office, if it is killed between their answer and the next write, or if it was taken between a restore and its first link. For members, every member's disk must go back.
+   This is a bug and no limit of the model, since a design helps: the office could sign a count of its revocations into the roster, which outlasts restarts. That shows every office when staff leave, and needs a new field.
+   Claiming an epoch at each revocation needs none, but a crash during that claim changes the store's id, and voids the sealed mail that waits.
+3. **A person can resume the wrong token**, if both `revocations` and the later `data` are gone. Every copy of the revocation is gone, and the doubt is marked. A copy at the relays would miss one that was made with no link. To allow only new secrets would still leave a person to know who has left.
+4. **A token of 0.3 has no id**, so the name of its file in `revocations` confirms a guess at its own (`revocation_confirms_a_name_of_03`). A hash under the office's key would hide it, but a successor could not read those files.
 
 ## Wrong guesses
 
 - We first had `token list` open a store that was not there, which made an empty one that stood in the way of `restore`.
 - A member's store that went on alone counted as newly old at every opening until its first start, so a token that was resumed at the stopped office was suspended again. The first commit now leaves the group.
 - We first left members' whole folders to the relays. With relays that had forgotten, three copied folders revived a token, so `revocations` now notes its own inode. That alone suspended a healthy office when one member was cloned, as the outside check showed in its first run. So a copy that joins the very incarnation which it left is innocent. An older copy of one member still suspends, needlessly.
-- We first asked `member.toml` whether a member is alone. That of 0.3 does not say, so moved members of 0.3 had their tokens suspended. The log now answers.
+- We first asked `member.toml` whether a member is alone. That of 0.3 does not say, so moved members of 0.3 had their tokens suspended.
 - We first suspended everything when `token revoke` met an office that was just stopping. It now waits, and uses the stopped store.

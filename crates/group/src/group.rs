@@ -1,6 +1,8 @@
 //! The handle on a running member.
 
+use crate::agreed::checkpoint::Checkpoint;
 use crate::agreed::entry::MemberId;
+use crate::codec::decode;
 use crate::config::Config;
 use crate::error::{Error, NotServing, ProposeError, Result};
 use crate::host::Disk;
@@ -38,6 +40,11 @@ pub fn found(config: &Config, now: Duration) -> Result<()> {
 pub fn standing(dir: &Path, disk_key: &[u8; 32], checkpoint: &[u8]) -> io::Result<Standing> {
     let segments = Segments::new(Arc::new(Folder::open(dir)?), Arc::new(ThisMachine), disk_key, LOG);
     run_aside(unapplied::standing(&segments, checkpoint))
+}
+
+/// Whether a replica with that checkpoint knows of no other member.
+pub fn is_of_one(checkpoint: &[u8]) -> bool {
+    decode::<Checkpoint>(checkpoint).is_some_and(|checkpoint| checkpoint.membership.addresses.len() == 1)
 }
 
 /// On a thread of its own, since the caller may be on a runtime.
@@ -208,6 +215,11 @@ impl Group {
 
     pub fn status(&self) -> watch::Receiver<Status> {
         self.0.process.status.subscribe()
+    }
+
+    /// Names the last time that the group went on without logs which may have held confirmed entries.
+    pub fn latest_loss(&self) -> Option<u64> {
+        self.0.process.log.vote().ballot.term.era.latest_loss
     }
 
     /// Blocks until the member has left the view, handed over any leadership, and stopped.

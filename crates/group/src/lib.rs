@@ -40,7 +40,7 @@ pub use agreed::view::View;
 pub use agreed::zones::{Spread, zone_name};
 pub use config::{Config, Connector, Dial, PeerCheck, Seat, Socket, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
-pub use group::{Group, found, standing};
+pub use group::{Group, found, is_of_one, standing};
 pub use replica::unopened::Unopened;
 pub use replica::{Delivery, Flaw, Holdings, Progress, Replica, Transfer};
 pub use status::{Member, OUTDATED, Phase, Role, Status};

@@ -17,6 +17,9 @@ pub struct Era {
     pub rank: u64,
     #[n(1)]
     pub incarnation: u64,
+    /// The incarnation of the latest era, this one included, that began without the logs of some majority.
+    #[n(2)]
+    pub latest_loss: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

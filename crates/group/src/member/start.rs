@@ -304,10 +304,12 @@ fn own_answer(process: &Process) -> Answer {
 }
 
 fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
-    let Verdict { mut ballot, floor, is_in_doubt, remembers, mut witnesses, .. } = verdict;
+    let Verdict { mut ballot, floor, is_in_doubt, lacks_logs, remembers, mut witnesses, .. } = verdict;
     if is_in_doubt {
         let rank = process.machine.unix_seconds().max(ballot.term.era.rank + 1);
-        let era = Era { rank, incarnation: process.machine.random_u64() };
+        let incarnation = process.machine.random_u64();
+        let era =
+            Era { rank, incarnation, latest_loss: lacks_logs.then_some(incarnation).or(ballot.term.era.latest_loss) };
         ballot = Ballot { term: Term { era, count: 0 }, member: process.me };
         witnesses = answers.iter().map(|answer| answer.process).collect();
     }

@@ -24,7 +24,8 @@ use std::time::Duration;
 
 openraft::declare_raft_types!(Wide: D = String, R = (), AsyncRuntime = Runtime);
 
-const FILLER: Ballot = Ballot { term: Term { era: Era { rank: 0, incarnation: 0 }, count: 0 }, member: u16::MAX };
+const FILLER: Ballot =
+    Ballot { term: Term { era: Era { rank: 0, incarnation: 0, latest_loss: None }, count: 0 }, member: u16::MAX };
 
 fn narrow_leader(leader: LeaderIdOf<Wide>) -> Ballot {
     Ballot { term: Term { count: leader.term, ..Term::default() }, member: leader.node_id.try_into().unwrap() }

@@ -215,6 +215,10 @@ impl Member {
         self.group.status().borrow().members.len() == 1
     }
 
+    pub fn latest_loss(&self) -> Option<u64> {
+        self.group.latest_loss()
+    }
+
     /// What the office's handle needs.
     pub fn access(&mut self) -> store::Result<StoreAccess> {
         let _no_snapshot = self.proposer.shared.files.readers.lock();

@@ -13,6 +13,8 @@ pub struct Verdict {
     pub floor: Option<LogId>,
     /// A majority may have forgotten something that it confirmed in the era of `ballot`.
     pub is_in_doubt: bool,
+    /// More than a restart speaks for that doubt: most voters have an empty disk, or one has been given up.
+    pub lacks_logs: bool,
     pub is_voter: bool,
     /// Its testament holds.
     pub remembers: bool,
@@ -129,6 +131,9 @@ pub fn judge(
         let listed = memberships(answers).into_iter().flat_map(|known| known.addresses.keys().copied());
         hear_from(&listed.chain(forgotten(answers)).collect())?;
     }
+    let is_empty = |voter| answer_of(voter).is_some_and(|answer| answer.last.is_none());
+    let lacks_logs = sets.iter().any(|set| is_majority(set, is_empty))
+        || voters.iter().copied().chain(forgotten(answers)).any(|member| answer_of(member).is_none());
     let own_era = answer_of(me).and_then(|own| own.last).map(|last| last.leader.term.era);
     let is_unheard_of = has_running_majority
         && answers.iter().all(|answer| answer.member == me || Some(answer.ballot.term.era) < own_era);
@@ -136,7 +141,7 @@ pub fn judge(
     let may_copy = voters.contains(&me) && (is_in_doubt || floor.is_none());
     let learner_ahead = learner_ahead(answers, &voters).filter(|_| may_copy);
     let (is_voter, witnesses) = (voters.contains(&me), witnesses.into_iter().collect());
-    Ok(Verdict { ballot, floor, is_in_doubt, is_voter, remembers, witnesses, is_abandoned, learner_ahead })
+    Ok(Verdict { ballot, floor, is_in_doubt, lacks_logs, is_voter, remembers, witnesses, is_abandoned, learner_ahead })
 }
 
 /// The members that were added after all that these disks hold. Ids only rise, so one that was removed is not among them.
@@ -197,6 +202,18 @@ mod tests {
             ..answer(1, 9, false)
         };
         assert_eq!(judge(0, &[answer(0, 5, true), later], &nobody, Proof::default()), Err(vec![3, 4]));
+    }
+
+    #[test]
+    fn logs_are_lacking_only_if_most_are_empty_or_a_voter_is_given_up() {
+        let empty = |member| Answer { member, process: member.into(), is_fresh: true, ..Answer::default() };
+        let lacks_logs = |answers: &[Answer], dead: &[MemberId]| {
+            judge(0, answers, &dead.iter().copied().collect(), Proof::default()).unwrap().lacks_logs
+        };
+        assert!(!lacks_logs(&[answer(0, 5, true), answer(1, 5, true), empty(2)], &[]));
+        assert!(!lacks_logs(&[0, 1, 2].map(|member| answer(member, 5, true)), &[7]), "one that was removed long ago");
+        assert!(lacks_logs(&[answer(0, 5, true), empty(1), empty(2)], &[]));
+        assert!(lacks_logs(&[answer(0, 5, true), answer(1, 5, false)], &[2]));
     }
 
     #[test]

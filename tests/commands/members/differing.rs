@@ -15,6 +15,10 @@ fn rewrite_database(member: &Office, change: impl FnOnce(&mut [u8])) {
         trailer[..4].copy_from_slice(&sum.finalize().to_be_bytes());
     }
     fs::write(&path, bytes).unwrap();
+    // By these a start would find the change, or undo it.
+    for file in ["redo", "parity"] {
+        let _ = fs::remove_file(member.dir.join("data").join(file));
+    }
 }
 
 /// Flips a bit of the one entry in the index of idempotency keys, so that the key is not found.

@@ -2,6 +2,7 @@
 //! clients. The same seed replays exactly.
 
 mod ageing;
+mod bottleneck;
 mod checker;
 mod context;
 mod disk;
@@ -27,6 +28,7 @@ mod users;
 mod world;
 
 pub use ageing::{AgeArgs, age};
+pub use bottleneck::{Bottleneck, PacketCounts};
 pub use context::CrashPoint;
 pub use explore::{ExploreArgs, Findings, explore, explore_seed, explore_wide_seed, has_mailboxes, parse_seeds};
 pub use members::Seat;

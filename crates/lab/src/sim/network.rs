@@ -14,8 +14,8 @@ pub type HostIndex = usize;
 /// Even on one machine.
 const SHORTEST_DELAY: Nanos = 50 * MICROSECOND;
 /// Linux's bounds on the time that TCP waits, beyond a round trip, before it resends.
-const SHORTEST_RESEND: Nanos = 200 * MILLISECOND;
-const LONGEST_RESEND: Nanos = 120_000 * MILLISECOND;
+pub const SHORTEST_RESEND: Nanos = 200 * MILLISECOND;
+pub const LONGEST_RESEND: Nanos = 120_000 * MILLISECOND;
 
 /// What may happen to office-to-office frames at any hop, as if every relay were a little unreliable.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

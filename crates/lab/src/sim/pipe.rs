@@ -33,7 +33,7 @@ impl Packet {
     }
 
     /// With TLS, TCP and IP. Like the real shaper, it charges nothing for a segment with no payload.
-    fn wire_bytes(&self) -> u64 {
+    pub fn wire_bytes(&self) -> u64 {
         wire_bytes(match self {
             Self::Syn | Self::SynAck | Self::Ack(_) | Self::Close => 0,
             // Mostly the hybrid key exchange: 1,216 bytes one way and 1,120 back.

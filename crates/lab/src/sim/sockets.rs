@@ -26,6 +26,10 @@ pub struct Connection {
 }
 
 impl Connection {
+    pub fn to(peer: HostIndex, number: u32) -> Self {
+        Self { peer: peer as u32, number }
+    }
+
     pub fn peer(self) -> HostIndex {
         self.peer as HostIndex
     }
@@ -128,7 +132,7 @@ impl Sockets {
     pub fn dial(&mut self, context: &mut Context, network: &Network, link: LinkId, to: HostIndex) {
         if !network.is_blocked(self.host, to) {
             self.dialled += 1;
-            let on = Connection { peer: to as u32, number: self.dialled * 2 };
+            let on = Connection::to(to, self.dialled * 2);
             self.ends.insert(on, End::default());
             self.name(on, link);
             self.transmit(context, network, on, Packet::Syn);
@@ -198,7 +202,7 @@ impl Sockets {
     }
 
     fn enqueue(&mut self, arrival: Nanos, on: Connection, packet: Packet) {
-        let theirs = Connection { peer: self.host as u32, number: on.number ^ 1 };
+        let theirs = Connection::to(self.host, on.number ^ 1);
         self.outbox.push((arrival, on.peer(), Segment { on: theirs, packet }));
     }
 

@@ -3,6 +3,7 @@
 //! Time goes in windows as long as the shortest delay. Within one, no host can affect another, so each runs by itself,
 //! on any thread. Packets and reports are then handed on in the hosts' order, so the threads change nothing.
 
+use super::bottleneck::{Bottleneck, Forwarder, PacketCounts};
 use super::checker::Checker;
 use super::context::{Context, Event};
 use super::events::{MILLISECOND, Nanos, nanos};
@@ -80,6 +81,7 @@ pub struct Sim {
     pub(super) twin_hosts: BTreeMap<usize, HostIndex>,
     pub(super) member_hosts: BTreeMap<Seat, HostIndex>,
     pub(super) shared_processors: SharedProcessors,
+    forwarder: Option<Forwarder>,
     /// When each host next has something to do.
     next_at: Vec<Nanos>,
     pub(super) checker: Checker,
@@ -113,6 +115,7 @@ impl Sim {
             twin_hosts: BTreeMap::new(),
             member_hosts: BTreeMap::new(),
             shared_processors: SharedProcessors::default(),
+            forwarder: None,
             next_at: Vec::new(),
             checker: Checker::new(workload.offices.len(), options.trace),
             random: fastrand::Rng::with_seed(options.seed),
@@ -285,8 +288,12 @@ impl Sim {
 
     pub(super) fn run_to(&mut self, time: Nanos) {
         let (window, mut busy) = (self.network.shortest_delay(), Vec::new());
-        while let Some(start) = self.next_at.iter().copied().min().filter(|&start| start <= time) {
+        while let Some(start) = self.next_event_at().filter(|&start| start <= time) {
             let (end, network) = (time.min(start + window - 1), &self.network);
+            for (arrival, to, segment) in self.forwarder.iter_mut().flat_map(|it| it.run_to(network, end)) {
+                self.hosts[to].context.events.at(arrival, Event::Arrive(segment));
+                self.next_at[to] = self.next_at[to].min(arrival);
+            }
             busy.extend((0..self.hosts.len()).filter(|&host| self.next_at[host] <= end));
             busy.iter().for_each(|&host| self.shared_processors.queue(host, &mut self.hosts[host].sockets.processor));
             if self.options.parallel && busy.len() >= FEWEST_FOR_THREADS {
@@ -304,6 +311,22 @@ impl Sim {
         self.checker.now = self.now;
     }
 
+    fn next_event_at(&self) -> Option<Nanos> {
+        self.next_at.iter().copied().chain(self.forwarder.as_ref().map(Forwarder::next_at)).min()
+    }
+
+    /// From now on every packet passes one forwarder. A further call changes its limits.
+    pub fn set_bottleneck(&mut self, limits: Bottleneck) {
+        self.checker.trace(format_args!("{limits:?}"));
+        self.has_unlisted_faults = true;
+        self.forwarder.get_or_insert_default().limits = limits;
+    }
+
+    /// Since the first [`Self::set_bottleneck`].
+    pub fn packets(&self) -> PacketCounts {
+        self.forwarder.as_ref().map(|forwarder| forwarder.counts).unwrap_or_default()
+    }
+
     fn hand_on(&mut self, index: HostIndex) {
         let host = &mut self.hosts[index];
         self.next_at[index] = host.context.events.next_at();
@@ -313,6 +336,10 @@ impl Sim {
         }
         let mut outbox = std::mem::take(&mut host.sockets.outbox);
         for (arrival, to, segment) in outbox.drain(..) {
+            if let Some(forwarder) = &mut self.forwarder {
+                forwarder.offer(arrival, to, segment);
+                continue;
+            }
             self.hosts[to].context.events.at(arrival, Event::Arrive(segment));
             self.next_at[to] = self.next_at[to].min(arrival);
         }

@@ -222,7 +222,9 @@ impl Outbox {
         most_queues: usize,
     ) -> (Vec<QueueOffer>, Option<Page>) {
         let (offered_by, living) = (cx.lineage.living.number, cx.incarnation());
-        if self.their_store.is_none() || self.their_store != self.contact.store {
+        // A run that was undone may have fetched sealed mail, though it never held an offer.
+        let may_have_fetched = self.has_their_gap && self.contact.incarnation != Some(to);
+        if self.their_store.is_none() || self.their_store != self.contact.store || may_have_fetched {
             self.queues.iter_mut().for_each(Queue::doubt_sealed);
         }
         self.doubt_if_both_went_back(cx, self.their_store);

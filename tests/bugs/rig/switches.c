@@ -26,6 +26,6 @@ int fdatasync(int fd) { return before_sync(), REAL(fdatasync)(fd); }
 
 ssize_t pread64(int fd, void *into, size_t count, off64_t at) {
     while (is_on("stall_read")) usleep(20000);
-    if (is_on("fail_read")) return errno = EIO, -1;
+    if (is_on("fail_read") || (is_on("fail_some_reads") && random() % 10 < 3)) return errno = EIO, -1;
     return REAL(pread64)(fd, into, count, at);
 }

@@ -28,6 +28,8 @@ const FRAMES_IN_A_GROUP: usize = 31;
 const SPARE_BYTES: u64 = 2 * PAGE_BYTES as u64;
 /// The file keeps this much, and twice the WAL's length. Small commits take three blocks for a frame.
 const KEPT_BYTES: u64 = 256 << 10;
+/// A frame that fails so many in a row is on a bad sector.
+const READS_OF_A_FRAME: usize = 20;
 
 /// Where a flush has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,6 +167,15 @@ impl Redo {
 
     /// Writes the bad blocks of the WAL anew, as far as they have been flushed.
     pub fn mend(&self, wal: &Wal) -> io::Result<()> {
+        // A mend takes each failed read for a bad sector, so errors that pass would have it spoil a sound WAL.
+        let is_sound = |(frame, at): (&Frame, u64)| {
+            let mut bytes = [0; FRAME_BYTES];
+            (0..READS_OF_A_FRAME).any(|_| wal.file.read_exact_at(&mut bytes, wal::offset_of(at)).is_ok())
+                && frame.is(&bytes)
+        };
+        if self.flushed(wal).frames.iter().zip(0..).all(is_sound) {
+            return Ok(());
+        }
         let groups = Groups::latest(&self.file)?;
         if groups.generation() == Some(self.generation) && self.frames > 0 {
             let blocks = groups.lay_over(&wal.file, wal::offset_of(self.frames))?;

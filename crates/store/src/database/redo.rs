@@ -167,13 +167,7 @@ impl Redo {
 
     /// Writes the bad blocks of the WAL anew, as far as they have been flushed.
     pub fn mend(&self, wal: &Wal) -> io::Result<()> {
-        // A mend takes each failed read for a bad sector, so errors that pass would have it spoil a sound WAL.
-        let is_sound = |(frame, at): (&Frame, u64)| {
-            let mut bytes = [0; FRAME_BYTES];
-            (0..READS_OF_A_FRAME).any(|_| wal.file.read_exact_at(&mut bytes, wal::offset_of(at)).is_ok())
-                && frame.is(&bytes)
-        };
-        if self.flushed(wal).frames.iter().zip(0..).all(is_sound) {
+        if !self.needs_mending(wal)? {
             return Ok(());
         }
         let groups = Groups::latest(&self.file)?;
@@ -187,6 +181,18 @@ impl Redo {
             }
         }
         Ok(())
+    }
+
+    /// A mend takes each failed read for a bad sector, and would spoil the WAL. So it waits while errors come and go.
+    fn needs_mending(&self, wal: &Wal) -> io::Result<bool> {
+        let (mut is_bad, mut has_passing_errors, mut bytes) = (false, false, [0; FRAME_BYTES]);
+        for (frame, at) in self.flushed(wal).frames.iter().zip(0..) {
+            let read = |_| wal.file.read_exact_at(&mut bytes, wal::offset_of(at)).is_ok();
+            let failures = (0..READS_OF_A_FRAME).position(read);
+            has_passing_errors |= failures > Some(0);
+            is_bad |= failures.is_none() || !frame.is(&bytes);
+        }
+        if is_bad && has_passing_errors { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(is_bad) }
     }
 
     /// Beyond the last flush, the file has the pages of earlier generations.

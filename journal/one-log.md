@@ -29,7 +29,7 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 - Room in `redo` is taken before a frame goes to the WAL, so a flush needs none.
 - `commits` is synced after the flush, as before. It now also says where the flush ended.
 - `versions` is synced once in a generation, in place of SQLite's sync of the WAL's header. If it does not know the present generation, a start reads the whole database and holds it against the parity's hash of all pages' versions. That is evidence only if `commits` says that the parity was up to date, and no checkpoint has passed it since.
-- **A start** takes the latest generation that `redo` or `commits` knows, and lays its blocks over the WAL. What the WAL has beyond them stays if it is sound. If that falls short of the count, and `store.db` has the counted commit itself, the WAL is emptied. Then the WAL is written again and synced, and `redo` is written again as a new generation. So nothing is acted on that only the kernel's cache has, and no room is needed.
+- **A start** takes the latest generation that `redo` or `commits` knows, and lays its blocks over the WAL. What the WAL has beyond them stays if it is sound. If that falls short of the count, and `store.db` has the counted commit itself, the WAL is emptied. Then the WAL is synced, with those blocks written again that a read past the cache shows the disk to lack, and `redo` is written again as a new generation. So nothing is acted on that only the kernel's cache has, and no room is needed.
 
 ## What each fault leaves
 
@@ -45,7 +45,7 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | Torn checkpoint | Nothing: every page that it writes is in `redo`. | The same |
 | Torn slot of `commits` | Nothing: the other slot stays. | The same |
 | Torn `versions`, or that file lost | Nothing. The start reads all of the database. | The same |
-| Power cut during a start | Nothing: one of the two files is whole and synced while the other is written. | The same |
+| Power cut during a start | Nothing: one of the two files is whole and synced while the other is written. On a file system with no reads past the cache, two cut starts in a row can tear both. | The same |
 | One bad or dropped block in each group of `redo` | Nothing, by its parity | The same |
 | More in a group, after a kill | Nothing: the WAL has them. | The same |
 | More in a group, after a power cut | Nothing if the checkpoint was done. Otherwise it is behind `commits`, refuses, and `repair --lose-mail` goes back to before that flush. | It copies another's. |
@@ -78,7 +78,35 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | A generation's number can repeat. | It has the WAL's random salt too, and a start goes above every number that the file has. | |
 | If `commits` is old or failing, part of a generation could be laid over a newer database. | True of the first design. The parity now takes in only flushed frames, so a WAL that is behind it is refused. That rests on `parity`: with that lost too, only `versions` can tell. | `old_logs_and_an_old_count…` |
 | A new database must not meet its predecessor's log. | `redo` is shredded when the replacement takes effect, and its blocks have the database's key. | `the_redo_log_of_another_database…` |
-| A killed store of 0.7 with a bad WAL was mended by the deleted code. | It is refused as behind `commits`, and 0.7 can still mend it. | |
+| A killed store of 0.7 with a bad WAL was mended by the deleted code. | It is refused as behind `commits`, with the advice to start 0.7, which can still mend it. | `repair_gives_up_what_07_would_mend.py` |
+
+## What an independent tester (a model) found
+
+| find | cause and fix | test |
+| --- | --- | --- |
+| Two power cuts, each in a start, lost confirmed commits. | The first left `redo` half written, and the second start wrote the WAL over itself. 0.7 had a test against that, which had been deleted. A start now writes only the blocks that the disk lacks. | `two_cut_starts_tear_both_logs.py` |
+| Read errors that passed made an office spoil its own WAL. | One `EIO` counted as a bad sector, and the rest of that block was zeroed. A read now has 20 tries. The tester had seen this in the code and wrongly judged that it would heal; a run with random faults showed it. | `some_reads_fail.py` |
+| After a kill, with `redo` gone and `commits` two generations old, a start emptied a sound WAL and said nothing. 0.7 bore an old `commits`. | Only the very next generation counted as later. Up to 4,096 now do. Any number would be wrong, since SQLite draws a new count for an empty WAL. | `a_wal_that_is_later…` |
+| A killed store of 0.7 with a lost or bad WAL was steered to `repair --lose-mail`, which gave up 3 of 3 messages that 0.7 would have kept. | The refusal names 0.7. | `repair_gives_up_what_07_would_mend.py` |
+| 0.7's copy of its WAL, left by a killed start, outlived the upgrade, and so every erasure and `key adopt`. | It is shredded with the rest. | `upgrade_keeps_a_copy_of_the_log.py` |
+
+**Tried in vain,** before those fixes. Each round had kills, or failing or full disks, at a random write or sync, and mostly a power cut. An emulated cut mixed and tore the unsynced blocks.
+
+| rounds | emulated | image of ext4 |
+| --- | --- | --- |
+| A plain office under load, in starts and in checkpoints | 12 | 45 |
+| A lone member | 8 | 6 |
+| Three members, all at once | 4 | 19 |
+| A member's snapshot | 13 | 12 |
+| `repair` | 64 | 34 |
+| The upgrade from 0.7 | 71 | 95 |
+| `key adopt` | 60 | 81 |
+
+- One or two files were deleted, emptied or old, after a kill or a cut, in 134 ways. Besides the find above, only a cut with `redo` gone and `commits` old lost mail in silence, as 0.7 does without its WAL and count.
+- Each block of `redo` went bad in eight ways at a plain office (680 cases), and each of the other files of its database (952).
+- After `key adopt`, no former row is in any file, nor in the former `redo`.
+
+**Left as it is.** A member whose writes fail while it rebuilds its WAL calls its database damaged, though it recovers. With `redo` deleted on a disk that stays full, an office starts but cannot collect.
 
 ## What it costs
 

@@ -31,6 +31,7 @@ use std::time::SystemTime;
 pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
+pub const SECOND_NAME_OF_WAL_IN_FORMAT_7: &str = "last-writes";
 pub const FORMAT: u32 = 8;
 
 /// Earlier versions take `wal_checkpoint(NOOP)` for a checkpoint, which would overtake the parity.

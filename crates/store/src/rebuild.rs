@@ -29,7 +29,8 @@ use std::path::Path;
 pub const FOLDER: &str = "rebuilt";
 /// A member's database from before its snapshot, until it has the old history again. Its own may be the last good copy.
 pub const FORMER: &str = "former";
-const SECOND_NAME_OF_WAL_IN_FORMAT_7: &str = "last-writes";
+/// A start that was cut off has left it.
+const COPY_OF_WAL_IN_FORMAT_7: &str = "store.db-wal.new";
 const REPLACED_DATABASE: &str = "store.db.replaced";
 
 pub struct NewStore {
@@ -112,11 +113,12 @@ pub fn resume(dir: &Path) -> Result<()> {
         shred(&replaced)?;
         shred(&dir.join(database::LOG_FILE))?;
         shred(&dir.join(redo::FILE))?;
-        match dir.join(SECOND_NAME_OF_WAL_IN_FORMAT_7) {
+        match dir.join(database::SECOND_NAME_OF_WAL_IN_FORMAT_7) {
             // The WAL has been set aside.
             name if name.metadata().is_ok_and(|file| file.nlink() > 1) => fs::remove_file(name)?,
             name => shred(&name)?,
         }
+        shred(&dir.join(COPY_OF_WAL_IN_FORMAT_7))?;
         shred(&dir.join(BROKEN_LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
         // Without that file, a store takes itself for old.

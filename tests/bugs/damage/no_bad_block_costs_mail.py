@@ -6,7 +6,7 @@ restarted. Then a page goes bad while it is off, which only sums that are still 
 and list all accepted mail, and at the end all must arrive. It is done at a plain office, and at one that has shrunk to
 one member.
 
-It runs a sample. With SWEEP=2/25 it runs the second of 25 parts of all cases. --control: nothing is spoilt.
+It runs a sample. With SWEEP=2/100 it runs the second of 100 parts of all cases. --control: nothing is spoilt.
 """
 
 import contextlib
@@ -21,6 +21,7 @@ from rig.program import must
 from rig.verdict import CONTROL, run, say, until, within
 
 SWEEP = os.environ.get("SWEEP", "")
+PART, PARTS = map(int, (SWEEP or "1/1").split("/"))
 WAYS = list(itertools.product(KINDS, ["running", "killed"]))
 rng = random.Random(1)
 
@@ -30,7 +31,7 @@ def cases_in_bodies(office):
     # In this order, a body is still unreadable while the mail leaves.
     every = [(part, way) for part in (1, 0) for way in WAYS]
     chosen = [("bodies", (2 * note + part) * 4096, *way) for note, (part, way) in enumerate(every)]
-    return chosen[::3] if not SWEEP and (office.dir / "member.toml").exists() else chosen
+    return chosen[::3] if not SWEEP and (office.dir / "member.toml").exists() else chosen[PART - 1 :: PARTS]
 
 
 def cases_in_database(office):
@@ -39,9 +40,8 @@ def cases_in_database(office):
         sample = [(*block, *way) for file in files for way in WAYS for block in (file[0], rng.choice(file[:40]))]
         # Each start of a member takes seconds.
         return sample[::19] if (office.dir / "member.toml").exists() else sample
-    part, parts = map(int, SWEEP.split("/"))
     every = [(*block, *way) for block in blocks(office) for way in WAYS]
-    return [case for case in every if case[1] // 4096 % parts == part - 1]
+    return [case for case in every if case[1] // 4096 % PARTS == PART - 1]
 
 
 def spoilt(office, name, at, kind):

@@ -53,9 +53,12 @@ impl CommitCount {
     pub fn open(dir: &Path, commits: u64) -> Result<Self> {
         let counted = counted(dir)?;
         if counted > commits {
+            let advice = match dir.join(database::SECOND_NAME_OF_WAL_IN_FORMAT_7).try_exists()? {
+                true => "before you give anything up, start it with version 0.7, which may mend that",
+                false => "run `splitmesh repair`",
+            };
             return Err(Error::damaged(format!(
-                "it ends at commit {commits} of {counted}, so {} or its logs were cut short or altered \
-                 (run `splitmesh repair`)",
+                "it ends at commit {commits} of {counted}, so {} or its logs were cut short or altered ({advice})",
                 database::FILE
             )));
         }

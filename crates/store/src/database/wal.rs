@@ -10,12 +10,18 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 /// These are from SQLite's file format. Each header ends with the running checksum.
 const LAST_OF_MAGIC: usize = 3;
 const HEADER_SALT: Range<usize> = 16..24;
 const DATABASE_SIZE: Range<usize> = 4..8;
 const FRAME_SALT: Range<usize> = 8..16;
+/// A salt begins with a count of generations. SQLite draws a new count for an empty WAL, which must seldom pass for a later one.
+const MOST_GENERATIONS_AHEAD: u32 = 1 << 12;
+/// Of a place that fails. A disk can take seconds for each.
+const MOST_READS: u32 = 20;
+const READS_WITHIN: Duration = Duration::from_secs(5);
 
 pub type Header = [u8; LOG_HEADER_BYTES as usize];
 /// SQLite draws one for each generation of the WAL.
@@ -110,27 +116,20 @@ impl Wal {
     }
 
     /// After a failed write Linux keeps the pages but takes them for written, so only writing them again gets them to the disk.
+    /// It spares those that the disk has: after a start that was cut off they are the only copy, which a power cut could tear.
     pub fn make_durable(&self) -> io::Result<()> {
-        let (len, mut chunk) = (self.file.metadata()?.len(), vec![0; 64 << 10]);
-        let end = offset_of(self.committed().len() as u64).next_multiple_of(PAGE_BYTES as u64).min(len);
-        let written = (0..end).step_by(chunk.len()).try_for_each(|offset| {
-            chunk.truncate((end - offset) as usize);
-            self.file.read_exact_at(&mut chunk, offset)?;
-            self.file.write_all_at(&chunk, offset)
-        });
-        unless_full(written.and_then(|()| self.file.sync_all()), || self.write_what_the_disk_lacks(end))
-    }
-
-    fn write_what_the_disk_lacks(&self, end: u64) -> io::Result<()> {
         self.file.sync_all()?;
-        let disk = bad_sectors::past_the_cache(&self.file);
+        let (len, disk) = (self.file.metadata()?.len(), bad_sectors::past_the_cache(&self.file));
+        let end = offset_of(self.committed().len() as u64).next_multiple_of(PAGE_BYTES as u64).min(len);
         let (mut cached, mut stored) = (vec![0; PAGE_BYTES], bad_sectors::AlignedBlock::default());
         for offset in (0..end).step_by(PAGE_BYTES) {
             cached.truncate((end - offset) as usize);
             self.file.read_exact_at(&mut cached, offset)?;
-            let read = disk.as_ref().unwrap_or(&self.file).read_at(&mut stored.0, offset);
-            if !read.is_ok_and(|bytes| stored.0[..bytes] == cached) {
-                self.file.write_all_at(&cached, offset)?;
+            let write = || self.file.write_all_at(&cached, offset);
+            match disk.as_ref().map(|disk| disk.read_at(&mut stored.0, offset)) {
+                Some(Ok(bytes)) if stored.0[..bytes] == cached => {}
+                Some(_) => write()?,
+                None => unless_full(write(), || Ok(()))?,
             }
         }
         self.file.sync_all()
@@ -150,10 +149,11 @@ pub fn salt_in(header: &Header) -> Salt {
     std::array::from_fn(|at| header[HEADER_SALT.start + at])
 }
 
-/// Whether SQLite began this header's generation straight after that one, and so had copied all of that into the database.
+/// Whether SQLite began this header's generation after that one, and so had copied all of that into the database.
 pub fn follows(header: &Header, earlier: Salt) -> bool {
     let count = |salt: Salt| u32::from_be_bytes(std::array::from_fn(|at| salt[at]));
-    is_sound(header) && count(salt_in(header)) == count(earlier).wrapping_add(1)
+    let generations = count(salt_in(header)).wrapping_sub(count(earlier));
+    is_sound(header) && (1..=MOST_GENERATIONS_AHEAD).contains(&generations)
 }
 
 pub fn offset_of(frame: u64) -> u64 {
@@ -162,12 +162,17 @@ pub fn offset_of(frame: u64) -> u64 {
 
 /// `None` for a bad sector. What lies beyond the file's end reads as zeros.
 pub fn read_or_zeros<const LEN: usize>(file: &File, offset: u64) -> io::Result<Option<[u8; LEN]>> {
-    let (mut bytes, mut filled) = ([0; LEN], 0);
+    let (mut bytes, mut filled, mut tries, began) = ([0; LEN], 0, 1..MOST_READS, Instant::now());
     while filled < LEN {
         match file.read_at(&mut bytes[filled..], offset + filled as u64) {
             Ok(0) => break,
             Ok(len) => filled += len,
-            Err(error) if is_bad_sector(&error) => return Ok(None),
+            // Callers give up what lies in a bad sector, so an error that passes must not count as one.
+            Err(error) if is_bad_sector(&error) => {
+                if tries.next().is_none() || began.elapsed() > READS_WITHIN {
+                    return Ok(None);
+                }
+            }
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
         }

@@ -169,6 +169,16 @@ fn old_logs_and_an_old_count_are_never_laid_over_a_newer_database() {
 }
 
 #[test]
+fn a_wal_that_is_later_than_all_that_the_other_files_know_of_is_kept() {
+    let moments = moments();
+    for (then, earlier) in moments[..COMMITTED].iter().enumerate() {
+        let uncounted = moments[COMMITTED].with(commit_count::FILE, earlier.file(commit_count::FILE));
+        uncounted.without(REDO).assert_starts(then);
+        uncounted.with(REDO, earlier.file(REDO)).assert_starts(then);
+    }
+}
+
+#[test]
 fn dropped_writes_and_an_old_database_take_no_row_back_though_versions_is_lost() {
     let (dir, mut store, sent) = filled(200);
     store.checkpoint().unwrap();

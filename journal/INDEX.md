@@ -2,6 +2,22 @@
 
 Pages are not rewritten when the design moves on, so the last column says which later page replaces one. [The twenty that matter most](README.md) are the place to start.
 
+## Toward 0.8
+
+Each replaces what earlier pages say of its subject.
+
+| page | subject |
+| --- | --- |
+| [one-log](one-log.md) | The redo log, why it holds pages, and what each fault leaves. It replaces `log-parity`. |
+| [tokens-in-the-store](tokens-in-the-store.md) | Only the store grants access, and doubt suspends |
+| [two-clocks](two-clocks.md), [disks-that-may-be-old](disks-that-may-be-old.md) | Which clock may end a key, and who may declare a member dead |
+| [proof-after-a-rollback](proof-after-a-rollback.md), [held-keys](held-keys.md) | What proves an arrival, and which sealing keys a mailbox still needs |
+| [signers-intent](signers-intent.md), [no-default-port](no-default-port.md) | Founding a network, a retired key's bans, and the API's port |
+| [answers-that-claim-too-much](answers-that-claim-too-much.md) | The audit's "cannot tell", and other answers |
+| [page-sessions](page-sessions.md), [staff-page-wrong-answers](staff-page-wrong-answers.md) | The browser stores no token, and six wrong answers of the page |
+| [edges-that-guessed](edges-that-guessed.md), [assumptions-about-outside-code](assumptions-about-outside-code.md) | Closed streams, batches and recipes; TLS, openraft and tus |
+| [release-profile](release-profile.md), [mixed-versions](mixed-versions.md) | Thin LTO, and the real 0.7 beside today's program in CI |
+
 ## The fixes of 0.7
 
 Each replaces what earlier pages say of its subject.

@@ -575,7 +575,7 @@ fn a_damaged_replica_gives_way_to_an_intact_one_when_the_third_is_behind_the_log
     with_group(3, 20, |world| differ_with_the_third_behind_the_log(world, false));
 }
 
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "stuck before the tie is broken")]
 fn two_replicas_that_differ_and_both_pass_their_checks_go_on_when_the_third_is_behind_the_log() {

@@ -63,3 +63,10 @@ On a shared machine of 32 cores, with a load of 30 to 200.
 
 Files of several pieces, bulletins, cancels, jammers and crashes are not in the mix. Held mail has 90 s for each shift, and no bound of 10 s.
 Members of two versions never run together.
+
+## What the version number hid
+
+The check first ran while both programs called themselves 0.7.0. Raising the number showed two places that took "it links to me" for "it is my version".
+
+- `fleet --relays` gave the observer's own version for every linked relay. A relay now says which it runs, in a frame that 0.7 skips. It goes only to observers, once a link: in every pong it would cost every idle office bytes, and in answer to each `Hello` about four frames a message.
+- A signer took no word on publication from an office of another version, so every revocation through 0.7 would have exited 5. Only offices before 0.7 are now disbelieved.

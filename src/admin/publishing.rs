@@ -63,7 +63,7 @@ impl Publisher {
                 return Err(refusal.context("the office took all but the vacancies"));
             }
         }
-        if self.runs_another_version()? {
+        if self.runs_a_version_before_07()? {
             return Ok(false);
         }
         let _progress = spinner("waiting for the relays to show it");
@@ -74,8 +74,9 @@ impl Publisher {
     }
 
     /// Its word may then be of an earlier change.
-    fn runs_another_version(&self) -> Result<bool> {
-        Ok(self.client.get::<Status>("status", &[])?.version != env!("CARGO_PKG_VERSION"))
+    fn runs_a_version_before_07(&self) -> Result<bool> {
+        let version = self.client.get::<Status>("status", &[])?.version;
+        Ok(Vec::from_iter(version.split('.').map_while(|number| number.parse::<u32>().ok())) < vec![0, 7])
     }
 
     /// What to tell of the outcome of [`Self::publish`].
@@ -84,7 +85,7 @@ impl Publisher {
             return "Published through the office. Two minutes from now it holds everywhere: until then, an office that has \
                     not heard may still send under the old rules.".into();
         }
-        if self.runs_another_version().unwrap_or(false) {
+        if self.runs_a_version_before_07().unwrap_or(false) {
             return "Not published yet, for all that is known: the office runs another version. Restart it, and repeat this.".into();
         }
         let why = self.client.get::<Status>("status", &[]).ok().and_then(|status| status.office.why_unpublished);

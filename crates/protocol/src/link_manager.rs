@@ -205,6 +205,11 @@ impl LinkManager {
         }
     }
 
+    /// Of the linked relays that have said.
+    pub fn relay_versions(&self) -> impl Iterator<Item = (Slot, crate::wire::ProgramVersion)> {
+        self.table.iter().filter_map(|(slot, entry)| Some((slot, self.links.version_on(entry.live_link()?)?)))
+    }
+
     fn report_rates(&mut self) {
         self.changes.links |= self.reporter.set_access_link(self.rates.downlink_kbit_s(), self.rates.loss_per_mille());
     }

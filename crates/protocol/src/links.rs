@@ -6,6 +6,7 @@ mod clock;
 mod closing;
 mod noted;
 mod other_versions;
+mod program_version;
 mod rate_limit;
 mod ration;
 mod receipts;
@@ -24,7 +25,7 @@ pub(crate) use witnesses::witnesses_asked;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{LinkTuning, RelayTuning, Tuning};
-use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, Refusal, UnlistedAnchor, cost_on_link};
+use crate::wire::{Caveats, Frame, FrameError, OutgoingFrame, ProgramVersion, Refusal, UnlistedAnchor, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
 use anchors::Anchors;
 use beats::Beats;
@@ -67,6 +68,9 @@ struct Link {
     pinged_at: Option<Time>,
     /// By a pong or a [`Frame::Clock`].
     told_clock_ms: u64,
+    is_told_version: bool,
+    /// The other end's own word.
+    version: Option<ProgramVersion>,
     fetch: Option<Fetch>,
 }
 
@@ -474,6 +478,7 @@ impl Links {
     }
 
     fn send_pong(&mut self, now: Time, link: LinkId) {
+        self.tell_version_to_observer(link);
         let pong = self.pong(now);
         self.beats.note_pong(now, link, &pong);
         if let Some((clock_ms, state)) = self.clock_ms(now).zip(self.table.get_mut(&link)) {
@@ -590,6 +595,7 @@ impl Links {
             }
             (Some(Member::Office(_)), Frame::AskReceipt) => self.give_receipt(link),
             (Some(Member::Relay(slot)), Frame::Receipt(receipt)) => self.on_receipt(now, slot, *receipt),
+            (Some(Member::Relay(_)), Frame::ProgramVersion(version)) => state.version = Some(version),
             (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
                 if let (Member::Relay(slot), Frame::Pong { unlisted_anchors, .. }) = (member, &frame) {

@@ -117,11 +117,11 @@ class Agency(Mixed):
             self.start(member)
 
     def sign_changes(self):
-        """The delegate's go through an office of today, and the root's through one of 0.7."""
+        """Some go through an office of today, and some through one of 0.7."""
         self.upgrade("root", "delegate", "new-delegate", "change.roster", *OPERATORS)
         through = "--dir", "delegate", "--office", "North"
         self.cli("delegate", "enrol", *through, "Newcomer", "--key", any_key())
-        self.cli("delegate", "revoke", *through, "Seized")
+        self.cli("delegate", "revoke", "--dir", "delegate", "--office", "South", "Seized")
         self.cli("delegate", "ban", *through, BANNED)
         self.usable_relays -= 1
         self.cli("delegate", "observer", *through, "South")
@@ -149,6 +149,20 @@ class Agency(Mixed):
         relays = self.json("fleet", "--relays", "--dir", observer).get("relays", [])
         return [it["name"] for it in relays if it["banned"]]
 
+    def misstated_versions(self):
+        """Words, unless an observer of today gives its own version for just the relays that are upgraded."""
+        self.cli("delegate", "observer", "--dir", "new-delegate", "--office", "North", "North")
+        own = self.offices["North"].get("/v1/status")["version"].rpartition(".")[0]
+        upgraded = OPERATORS if CONTROL else OPERATORS[:6]
+        wanted = {f"{it}-{number}": own if it in upgraded else None for it in OPERATORS for number in range(4)}
+        wanted[BANNED] = None
+
+        def shown():
+            return {it["name"]: it["version"] for it in self.json("fleet", "--relays", "--dir", "North")["relays"]}
+
+        if not within(lambda: shown() == wanted, 90, 0.5):
+            return f"the observer gives {shown()}"
+
     def settle(self, load):
         """Every sender must hear that its mail was collected, and nothing may come again."""
         self.begin_shift(MAILBOXES)
@@ -165,7 +179,7 @@ def test():
     steps = {
         "the first offices": lambda: net.upgrade_offices(FIRST),
         "half of the relays": lambda: net.upgrade_relays(OPERATORS[:6]),
-        "the signers": net.sign_changes,
+        "the signers": lambda: net.sign_changes() or net.misstated_versions(),
         "the members": net.upgrade_members,
         "the other relays": lambda: net.upgrade_relays(OPERATORS[6:]),
         "the last offices": lambda: net.upgrade_offices(LAST),

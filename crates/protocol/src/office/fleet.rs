@@ -2,11 +2,11 @@
 
 use super::Office;
 use crate::conversation::Intake;
-use crate::wire::{Findings, Health, RelayFinding, Sealed};
+use crate::wire::{Findings, Health, ProgramVersion, RelayFinding, Sealed};
 use crate::{Time, Warning};
 use splitmesh_flow::Slot;
 use splitmesh_roster::OfficeId;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 impl Office {
     /// Sends it once to each observer. `health.sent_at` is by the driver's clock, which the relays' time overrides.
@@ -40,8 +40,8 @@ impl Office {
         }
     }
 
-    pub fn linked_slots(&self) -> BTreeSet<Slot> {
-        self.links.ends().iter().map(|end| end.slot).collect()
+    pub fn relay_versions(&self) -> BTreeMap<Slot, ProgramVersion> {
+        self.links.relay_versions().collect()
     }
 
     /// Those that it has found and still uses.

@@ -176,6 +176,20 @@ pub enum Frame<'a> {
     AskReceipt,
     #[n(21)]
     Receipt(#[cbor(n(0), with = "postcard_bytes")] Box<Receipt>),
+    /// Relay to observer.
+    #[n(22)]
+    ProgramVersion(#[n(0)] ProgramVersion),
+}
+
+/// The first two numbers of a version.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct ProgramVersion(#[n(0)] pub u16, #[n(1)] pub u16);
+
+impl ProgramVersion {
+    pub(crate) fn own() -> Self {
+        let number = |text: &str| text.parse().expect("Cargo gives a number");
+        Self(number(env!("CARGO_PKG_VERSION_MAJOR")), number(env!("CARGO_PKG_VERSION_MINOR")))
+    }
 }
 
 /// Counted from the arrival of its order.

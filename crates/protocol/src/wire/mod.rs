@@ -26,8 +26,8 @@ pub use control::{
 pub use control::{Grant, OldestOwed, Page, Want};
 pub(crate) use frame::cost_on_link;
 pub use frame::{
-    Assignment, Caveats, Frame, FrameError, Malformed, MuteTarget, Refusal, StartRank, Timetable, UnlistedAnchor,
-    forward_header,
+    Assignment, Caveats, Frame, FrameError, Malformed, MuteTarget, ProgramVersion, Refusal, StartRank, Timetable,
+    UnlistedAnchor, forward_header,
 };
 pub use health::Health;
 pub use jamming::{Echo, Findings, RelayFinding, Sequel, ShareFaults, Waybill};

@@ -18,6 +18,10 @@ impl Roster {
         self.named_observers().filter(|id| self.office(*id).is_some_and(|office| !office.revoked)).take(MAX_OBSERVERS)
     }
 
+    pub fn is_named_observer(&self, office: OfficeId) -> bool {
+        self.roles.view.get(office.0).is_some_and(|roles| roles.0 & OBSERVER != 0)
+    }
+
     fn named_observers(&self) -> impl Iterator<Item = OfficeId> {
         self.roles.view.iter().filter(|(_, roles)| roles.0 & OBSERVER != 0).map(|(id, _)| OfficeId(id))
     }

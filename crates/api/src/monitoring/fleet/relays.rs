@@ -4,13 +4,12 @@ use crate::Api;
 use crate::error::Result;
 use crate::members::peers;
 use crate::types::FleetRelay;
+use splitmesh_protocol::wire::ProgramVersion;
 use splitmesh_protocol::{RelayVerdict, verdicts};
 
-/// A relay tells no more of its version than that it links to this one.
-const SERIES: &str = concat!(env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"));
-
 pub async fn list(api: &Api) -> Result<Vec<FleetRelay>> {
-    let (own, linked) = api.office.ask(|office, _, now| (office.relay_findings(now), office.linked_slots())).await?;
+    let (own, versions) =
+        api.office.ask(|office, _, now| (office.relay_findings(now), office.relay_versions())).await?;
     let (of_members, roster) = (peers::relay_findings(api).await, api.office.roster());
     let mut verdicts = verdicts(&roster, api.office.id, own.into_iter().chain(of_members.into_iter().flatten()));
     let banned = roster.banned();
@@ -20,7 +19,7 @@ pub async fn list(api: &Api) -> Result<Vec<FleetRelay>> {
             name: relay.name.clone(),
             key: relay.key.to_string(),
             operator: roster.operator_name(slot.operator).unwrap_or_default().to_owned(),
-            version: linked.contains(&slot).then(|| SERIES.to_owned()),
+            version: versions.get(&slot).map(|ProgramVersion(major, minor)| format!("{major}.{minor}")),
             missing: faults.missing,
             late: faults.late,
             bad: faults.bad,

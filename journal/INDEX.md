@@ -16,6 +16,9 @@ Each replaces what earlier pages say of its subject.
 | [answers-that-claim-too-much](answers-that-claim-too-much.md) | The audit's "cannot tell", and other answers |
 | [page-sessions](page-sessions.md), [staff-page-wrong-answers](staff-page-wrong-answers.md) | The browser stores no token, and six wrong answers of the page |
 | [edges-that-guessed](edges-that-guessed.md), [assumptions-about-outside-code](assumptions-about-outside-code.md) | Closed streams, batches and recipes; TLS, openraft and tus |
+| [record-check-of-the-fixes](record-check-of-the-fixes.md) | Clients' records under faults, held against the promises |
+| [where-the-time-goes](where-the-time-goes.md) | The mission's wait and its nodes' time, beside their limits |
+| [jam-in-the-simulator](jam-in-the-simulator.md) | A forwarder that drops, the settings that jam, and the timers that one budget should replace |
 | [release-profile](release-profile.md), [mixed-versions](mixed-versions.md) | Thin LTO, and the real 0.7 beside today's program in CI |
 
 ## The fixes of 0.7

@@ -50,7 +50,7 @@ pub enum Bug {
     CopyUnmatched,
     /// Proposals of a member that has left the view are delivered.
     DeposedMemberCarriesOn,
-    /// A member takes its database for durable though a sync of it has failed.
+    /// A store takes a flush of its redo log for durable though the sync has failed.
     FailedSyncIgnored,
     /// The same for its file of bodies.
     FailedSyncOfBodiesIgnored,

@@ -19,9 +19,14 @@ fn run(bug: Option<Bug>, options: &str) -> String {
 /// fails must pass without the bug.
 #[track_caller]
 fn assert_caught(bug: Bug, faults: &str) {
-    let said = run(Some(bug), &format!("--seeds 0..100 --members 3 --faults {faults}"));
+    assert_caught_among(3, bug, faults);
+}
+
+#[track_caller]
+fn assert_caught_among(members: u8, bug: Bug, faults: &str) {
+    let said = run(Some(bug), &format!("--seeds 0..100 --members {members} --faults {faults}"));
     let seed = said.lines().find_map(|line| line.strip_prefix("seed ")?.split(':').next()).unwrap();
-    run(None, &format!("--seeds {seed} --members 3 --faults {faults}"));
+    run(None, &format!("--seeds {seed} --members {members} --faults {faults}"));
 }
 
 #[test]
@@ -40,9 +45,10 @@ fn a_database_that_a_voter_may_contest_is_not_copied() {
     run(None, "--seeds 0..4 --members 3 --faults wrong-source");
 }
 
+/// A member with company has its commits in the group's log too, and copies them into its database at once.
 #[test]
-fn an_ignored_failed_sync_of_the_database_is_caught() {
-    assert_caught(Bug::FailedSyncIgnored, "fail-all-syncs");
+fn an_ignored_failed_sync_of_the_redo_log_is_caught() {
+    assert_caught_among(1, Bug::FailedSyncIgnored, "fail-all-syncs");
 }
 
 #[test]

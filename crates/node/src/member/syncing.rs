@@ -2,7 +2,6 @@
 
 use super::shared::Shared;
 use super::store_thread::Work;
-use splitmesh_planted::{Bug, is_planted};
 use splitmesh_store::{Result, Syncer};
 use std::io;
 use std::sync::Arc;
@@ -23,10 +22,6 @@ impl Syncing {
             loop {
                 let is_last = stopped.recv_timeout(SYNC_EVERY) != Err(RecvTimeoutError::Timeout);
                 match sync(&mut syncer, &shared) {
-                    Err(_) if is_planted(Bug::FailedSyncIgnored) && !is_last => {
-                        let checkpoints = &mut *shared.store.checkpoints.lock();
-                        checkpoints.durable.clone_from(&checkpoints.applied);
-                    }
                     Err(error) if error.is_postponed() && !is_last => {}
                     Err(error) => return drop(store_thread.send(Work::Fail(error))),
                     Ok(()) if is_last => return,

@@ -16,6 +16,7 @@ use crate::content::bad_sectors;
 use crate::{Error, Result, database};
 use blocks::{Generation, Group, Groups};
 use serde::{Deserialize, Serialize};
+use splitmesh_planted::{Bug, is_planted};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -228,7 +229,7 @@ impl Flush {
             self.redo.write_all_at(&blocks, end)?;
             end += blocks.len() as u64;
         }
-        self.redo.sync_data()?;
+        self.redo.sync_data().or_else(|error| if is_planted(Bug::FailedSyncIgnored) { Ok(()) } else { Err(error) })?;
         Ok(end)
     }
 

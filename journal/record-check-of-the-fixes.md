@@ -1,14 +1,14 @@
 # The record check of the fixes
 
 An independent tester (a model) wrote a load script and a checker for 0.7, apart from the project's own. Another, which wrote none of the fixes, ported them and ran
-17 new seeds. [The patch](patches/record-0.8.patch) has the port, and the three scripts that traced its finds. It applies to the scripts as they were for 0.7, which are not in this repository.
+20 new seeds. [The patch](patches/record-0.8.patch) has the port, and the four scripts that traced its finds. It applies to the scripts as they were for 0.7, which are not in this repository.
 
-**It found two bugs, and both are fixed.** Only 6 of the 17 runs have no `BAD` line. Each other line is traced below. No run shows lost or altered mail, a second id or a leak, beyond what the promises admit after a disk goes back.
+**It found two bugs, and both are fixed.** Only 8 of the 20 runs have no `BAD` line. Each other line is traced below. No run shows lost or altered mail, a second id or a leak, beyond what the promises admit after a disk goes back.
 
 ## The runs
 
-Seven offices and 60 relays, with 70 s of faults, at most five runs at a time. They were development builds, on 32 cores with a load of 100 to 240. None failed in its set-up, and no seed was run twice.
-Runs 1 to 12 had neither fix, 13 to 15 the first, and 16 and 17 both.
+Seven offices and 60 relays, with 70 s of faults, at most five runs at a time. They were development builds, on 32 cores with a load of about 60 to 240. None failed in its set-up, and no seed was run twice.
+Runs 1 to 12 had neither fix, 13 to 15 the first, 16 and 17 also half of the second, and 18 to 20 all.
 
 | run | seed | modes | accepted | shown | requests | `BAD` |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -29,7 +29,10 @@ Runs 1 to 12 had neither fix, 13 to 15 the first, and 16 and 17 both.
 | 15 | 8815 | `full logs twobox hubaway` | 3,867 | 3,751 | 17,841 | none |
 | 16 | 8816 | `eio=read,read,write,sync fast power twobox` | 4,302 | 4,197 | 19,438 | none |
 | 17 | 8817 | `full eio power logs twobox hubbox` | 4,746 | 4,651 | 22,540 | none |
-| all | | | 58,824 | 56,273 | 276,876 | |
+| 18 | 8818 | `eio=read,read,write,sync fast power logs twobox` | 4,798 | 4,691 | 21,119 | h |
+| 19 | 8819 | `ext4 logs five zones majority twobox fast` | 4,003 | 3,871 | 19,857 | none |
+| 20 | 8820 | `back=2,4 twobox fast power` | 3,986 | 3,849 | 19,201 | none |
+| all | | | 71,611 | 68,684 | 337,053 | |
 
 The patch's `new.txt` has each run's whole line. Mail that was not shown was cancelled, expired or damaged, or its sender went back. Runs 3 and 11 each had all four kinds of going back.
 
@@ -51,7 +54,7 @@ Errors that begin in the middle of a mend were not tried. How the `UNIQUE` failu
 
 ## The other lines
 
-The checker still calls these `BAD`, but for the last, which was a fault of the script.
+The checker still calls these `BAD`, but for g, which was a fault of the script.
 
 | | line | cause | 0.7 |
 | --- | --- | --- | --- |
@@ -62,6 +65,9 @@ The checker still calls these `BAD`, but for the last, which was a fault of the 
 | e | An upload got 404 | Bits in that office's bodies had been flipped five times since its last `PATCH`. [A damaged upload is ended](bugs/damaged-upload-never-ends.md). From the times and the code alone. | That code is older |
 | f | Room is in use at the end | A copy and a backup brought back uploads that their clients had since finished, and one recipient keeps a piece of a file that its sender forgot. Both expire later. One figure is exactly an upload's length, and the other two are from the times alone. | Not run |
 | g | The load script lost a thread | An `exposure` has no `sharings` while its ledger cannot be read. The script now records that, and allows it only with `eio`. | That code is older |
+| h | One 500 for a `HEAD` | That member's reads were failing, and tokens are now read from the store. With `eio` the checker allows a 500 that says `internal`, but a `HEAD` has no body. | Not run |
+
+Runs 16 and 18 ended with 43 and 25 MB of bodies not yet erased at a mailbox. The checker for 0.7 already admits that with `eio`, since the next try takes a minute. That try was not awaited.
 
 ## The port, and why it is as strict
 

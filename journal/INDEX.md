@@ -78,7 +78,8 @@ Each replaces what earlier pages say of its subject.
 | [compression](compression.md), [rest](rest.md), [share-headers](share-headers.md) | A field office's bytes |
 | [push-and-drop-folder](push-and-drop-folder.md), [own-fields](own-fields.md), [groups-and-people](groups-and-people.md), [check-applications](check-applications.md) | Applications with no glue, and a check of each job |
 | [naming-jammers](naming-jammers.md), [alerts](alerts.md), [joining](joining.md) | Operators' tools |
-| [record-0.6](record-0.6.md), [figures-0.6](figures-0.6.md), [figures-hub](figures-hub.md), [changed-checks-0.6](changed-checks-0.6.md) | The check of the record; what the redesigns cost; each test that was replaced |
+| [record-0.6](record-0.6.md), [record-final-0.6](record-final-0.6.md), [figures-0.6](figures-0.6.md), [figures-hub](figures-hub.md), [changed-checks-0.6](changed-checks-0.6.md) | The check of the record; what the redesigns cost; each test that was replaced |
+| [check-receipts](check-receipts.md) | A check of receipts, and of signatures on the threads of links |
 | [quick-ci](quick-ci.md) | Where CI's time went, and the tests that failed at times |
 | [closings-give-nothing-back](closings-give-nothing-back.md) | Who may undo a revocation. It replaces closings-need-a-quorum. |
 | [stops-without-tests](stops-without-tests.md) | Which stops are bugs, and which are the safe answer |

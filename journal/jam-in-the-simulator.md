@@ -100,9 +100,9 @@ From reading the code. Paths are under `crates/protocol/src`, and values are in 
 | `link_manager/rates/probes.rs`, `loss.rs`, `host.rs` | `RESEND` 200 and 150 ms, `LONGEST_WAIT` 1 s, `long_queue` 120 ms | What counts as loss, a queue or the host's delay | No | estimate |
 | `link_manager/dialler.rs`, `dialler/`, `probation.rs` | `retry` 0.25 to 60 s, `stuck_pause` 2 s, `first_dials`, `dial_ahead` 0.5 s | An office's dials | No | budget; each slot keeps its backoff |
 | `relay.rs` (`link_to`) | `retry.shortest`, for each neighbour alone | A relay's dials | No | a relay's budget |
-| `link_manager/confirmation.rs`, `anchor.rs`, `links/witnesses.rs` | `upkeep_pause` 4 s, `cut_off` 12 s, `testimony_life` 60 s | R24 | **Yes** | stays, outside the budget |
+| `link_manager/confirmation.rs`, `anchor.rs`, `links/witnesses.rs` | `upkeep_pause` 4 s, `cut_off` 12 s, `testimony_life` 60 s | How long an office goes by its rules unconfirmed | **Yes** | stays, outside the budget |
 | `guards/twins.rs`, `links.rs` | `proof_life` 15 s, `longest_blocked` 60 s, `RelayTuning::timeout` 20 s | Twins, and shares that rest in a queue | **Yes** | stays |
-| `conversation/send/stock.rs`; `crates/group` | `stock_life` 1 h; the members' timers | R14; R16 | **Yes** | stays |
+| `conversation/send/stock.rs`; `crates/group` | `stock_life` 1 h; the members' timers | How long key that was sent ahead lasts; elections and failover | **Yes** | stays |
 
 Every ration above is a share of the *uplink*, or a pause for one peer or slot. None of them shrinks when answers grow late, and a forwarder fills while each uplink is nearly idle.
 Lateness is estimated four times over: `Asking::lag`, `Lateness`, `pong_lag` and `Host::jitter`. The receipt's deadline in `note_sent` uses none of them.

@@ -63,7 +63,7 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 
 ## Secrecy, erasure and replay
 
-- `redo` has only pages of `store.db`, so no body or key (R17), and only sealed rows and blinded columns (R19).
+- `redo` has only pages of `store.db`, so no body or key, and only sealed rows and blinded columns.
 - Bodies are erased as before. Erased rows leave `redo` when they leave the WAL: the wipe zeroes the unused part of both, and syncs them.
 - A replay only ever goes forward to the last flush. An extent of `bodies` is released once the commit that frees it is flushed, so no state that a start can reach names it. Content is synced before the flush that names it.
 - Replay is a copy of bytes, so it is deterministic, whatever a command does and whichever version wrote it.

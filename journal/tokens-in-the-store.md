@@ -34,7 +34,7 @@ A peer's word makes the store claim a new epoch too, but suspends nothing. A sto
 | A flag in each record | Suspending would read every document, and race with `token create`. A term is one write. |
 | Terms as numbers | A repair that loses the document would count up to an earlier term again. They are random. |
 | The epoch's store id as the term | It is unknown while an office is offline, and a crash after a peer's word changes it. |
-| Suspend whenever one member's `data` is a copy | R15 says that this is no rollback for clients, and every snapshot from another member looks like one. |
+| Suspend whenever one member's `data` is a copy | For clients that is no rollback, and every snapshot from another member looks like one. |
 | Hold scoped tokens until the relays have answered | An office must work offline. |
 
 ## The import

@@ -164,7 +164,9 @@ impl Nemesis {
             // Nothing shows when such damage has all been found, so the member stays weak.
             Fault::BadPages => {
                 let member = if self.weaken(member) { Some(member) } else { self.weaken_further() };
-                member.map(|member| self.flip_bits(member, |name| name.contains(".db") || name == "redo")).transpose()?;
+                member
+                    .map(|member| self.flip_bits(member, |name| name.contains(".db") || name == "redo"))
+                    .transpose()?;
                 // A running member has most pages in its cache.
                 self.kill(member.filter(|_| rng.bool()).as_slice()).await;
             }

@@ -67,7 +67,7 @@ pub fn past_the_cache(file: &File) -> Option<File> {
 }
 
 /// The bad sector may be all that the file has at either end, so the count of commits beside it will do too.
-fn can_read_elsewhere(file: &File) -> bool {
+pub fn can_read_elsewhere(file: &File) -> bool {
     let count = || File::open(fs::read_link(path_of(file))?.with_file_name(commit_count::FILE));
     can_read_an_end(file) || count().is_ok_and(|count| can_read_an_end(&count))
 }

@@ -6,8 +6,8 @@
 use super::mender::Mender;
 use super::pages::{PAGE_BYTES, Page};
 use super::redo::Position;
+use super::wal::read_or_zeros;
 use crate::cipher::{TAG_LEN, checksummed, unchecksummed};
-use crate::error::is_bad_sector;
 use crate::{Error, Result, database};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -122,11 +122,8 @@ pub fn counted(dir: &Path) -> io::Result<u64> {
 }
 
 fn count_in(file: &File, slot: u64) -> io::Result<Option<u64>> {
-    let mut count = [0; COUNT_LEN];
-    match file.read_exact_at(&mut count, slot) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof || is_bad_sector(&error) => Ok(None),
-        read => read.map(|()| unchecksummed(&count, FILE).ok().map(u64::from_le_bytes)),
-    }
+    let count = read_or_zeros::<COUNT_LEN>(file, slot)?;
+    Ok(count.and_then(|count| unchecksummed(&count, FILE).ok()).map(u64::from_le_bytes))
 }
 
 /// Those that are sound, the latest last.

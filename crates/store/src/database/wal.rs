@@ -160,7 +160,7 @@ pub fn offset_of(frame: u64) -> u64 {
     frame.saturating_mul(FRAME_BYTES as u64).saturating_add(LOG_HEADER_BYTES)
 }
 
-/// `None` for a bad sector. What lies beyond the file's end reads as zeros.
+/// `None` for a bad sector, and an error if the whole disk fails. What lies beyond the file's end reads as zeros.
 pub fn read_or_zeros<const LEN: usize>(file: &File, offset: u64) -> io::Result<Option<[u8; LEN]>> {
     let (mut bytes, mut filled, mut tries, began) = ([0; LEN], 0, 1..MOST_READS, Instant::now());
     while filled < LEN {
@@ -168,7 +168,7 @@ pub fn read_or_zeros<const LEN: usize>(file: &File, offset: u64) -> io::Result<O
             Ok(0) => break,
             Ok(len) => filled += len,
             // Callers give up what lies in a bad sector, so an error that passes must not count as one.
-            Err(error) if is_bad_sector(&error) => {
+            Err(error) if is_bad_sector(&error) && bad_sectors::can_read_elsewhere(file) => {
                 if tries.next().is_none() || began.elapsed() > READS_WITHIN {
                     return Ok(None);
                 }

@@ -1,12 +1,27 @@
 """Mail of each kind at an office's members, and whether all of it is still there."""
 
+import os
 import time
-from signal import SIGSTOP
+from signal import SIGCONT, SIGSTOP
 
 from .office import digest
 from .verdict import need, until, within
 
 DRAFT = "0" * 32
+
+
+def split_for_a_paused_office(hub, field):
+    """Their ids and bodies. A member that has only now been given the conversation has never heard the recipient, and
+    splits nothing. The recipient then runs again and takes the notes."""
+    field.signal(SIGSTOP)
+    # In one commit, since nothing more is split once the recipient is found silent.
+    notes = [b"queued " + os.urandom(8).hex().encode() for _ in range(5)]
+    ids = hub.batch(field, [({"Idempotency-Key": digest(body)}, body) for body in notes])
+    if within(lambda: all(hub.message(id).get("exposure") for id in ids), 30):
+        return dict(zip(ids, notes, strict=True))
+    field.signal(SIGCONT)
+    need(len(field.take(len(notes), 60)) == len(notes), "not delivered")
+    until(lambda: hub.fates(ids) == {("collected", None): len(notes)}, 60, "not collected")
 
 
 class Holdings:
@@ -21,12 +36,7 @@ class Holdings:
         self.received = {field.send(hub, body): body for body in (b"received %d" % number for number in range(3))}
         until(lambda: field.fates(self.received) == {("delivered", None): 3}, 60, "not received")
         hub.draft(field, DRAFT, "a draft")
-        field.signal(SIGSTOP)
-        # In one commit, since nothing more is split once the recipient is found silent.
-        notes = [b"queued %d" % number for number in range(5)]
-        parts = [({"Idempotency-Key": digest(body)}, body) for body in notes]
-        self.queued = dict(zip(hub.batch(field, parts), notes, strict=True))
-        until(lambda: all(hub.message(id).get("exposure") for id in self.queued), 60, "the notes are not split")
+        self.queued = until(lambda: split_for_a_paused_office(hub, field), 120, "the notes are not split")
         field.kill()
         self.sent = dict(list(zip(ids, bodies, strict=True))[::9]) | self.queued
 

@@ -4,6 +4,7 @@ and must raise an alert and a line in the log. Delivered mail must have its time
 
 import json
 import re
+import shutil
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -27,6 +28,16 @@ def start_prometheus(net):
     config.write_text(json.dumps({"global": intervals, "rule_files": [str(RULES)], "scrape_configs": jobs}))
     spawn(["prometheus", "--config.file", config, "--storage.tsdb.path", net.home / "series", "--log.level", "warn",
            "--web.listen-address", PROMETHEUS])  # fmt: skip
+
+
+def suspend_a_token(office):
+    """Only such a token has a series."""
+    office.scoped("payroll", "--can", "send")
+    office.stop()
+    moved = office.data.rename(office.dir / "moved")
+    shutil.copytree(moved, office.data)
+    office.start()
+    office.ready()
 
 
 def instances(query):
@@ -54,6 +65,7 @@ def test():
     hub, plain, absent = net.offices
     must("delegate", "observer", hub.name, "--dir", net.keys / "delegate", "--office", hub.dir)
     absent.stop()
+    suspend_a_token(plain)
     net.relays[0].stop()
     net.relays[0].configure(f'metrics = "{RELAY}"')
     net.relays[0].launch()

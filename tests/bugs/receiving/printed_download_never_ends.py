@@ -23,6 +23,7 @@ def test():
     id = deliver(field, hq, body)
     Path(f"{id}.part").write_bytes(body[:-1] if CONTROL else body)
     env = {"API": f"http://{hq.address}", "AUTH": f"Authorization: Bearer {hq.token}", "ID": id, "no_proxy": "*"}
+    env["BYTES"] = str(len(body))
     if code := subprocess.run(["bash", "-c", DOWNLOAD], env=os.environ | env).returncode:
         return f"the repeat exits {code}"
     if Path(f"{id}.zip").read_bytes() != body:

@@ -96,3 +96,16 @@ On the record of 8803 five others are missed. Its offices went back, and the che
 
 The staff page, upgrades and mixed versions, clocks and sleep, backups of members, `--lose-mail`, `repair`, `key adopt`, the roster's changes, and bulletins' own keys. Nor were the modes `thin`, `tight`, `churn`, `hoard`, `apart`, `sparse`, `large` and `replace` run.
 `power` misses the writes to `bodies`, which bypass libc, and `ext4` does not. Seeds choose the faults, but not their timing, so a run cannot be repeated exactly.
+
+## What the new mark costs
+
+Another independent tester (a model) had held mail come directly, once for each case.
+
+| before the mail came | marked | on 0.7 |
+| --- | --- | --- |
+| Clean stops, quick restarts, a shift with no link or an upgrade from 0.7; for members, clean stops or that upgrade | no | no |
+| A first contact, and the recipient has never crashed | no | no |
+| The recipient crashed, and has met the sender since | no | no |
+| It crashed, ran and stopped cleanly before the mail was sent, and has not met the sender since, or ever | **yes** | no |
+
+So one old crash marks the first held mail that comes directly from each such sender. That sender's next mail was not marked.

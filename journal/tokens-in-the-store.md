@@ -82,3 +82,13 @@ One power cut did seem to suspend every token. The rig had given a file with two
 - We first left members' whole folders to the relays. With relays that had forgotten, three copied folders revived a token, so `revocations` now notes its own inode. That alone suspended a healthy office when one member was cloned, as the outside check showed in its first run. So a copy that joins the very incarnation which it left is innocent. An older copy of one member still suspends, needlessly.
 - We first asked `member.toml` whether a member is alone. That of 0.3 does not say, so moved members of 0.3 had their tokens suspended.
 - We first suspended everything when `token revoke` met an office that was just stopping. It now waits, and uses the stopped store.
+
+## A second look for needless suspensions
+
+Another independent tester (a model) found none. Each case ran once, on real processes:
+
+- Upgrades from the real 0.7 under load: three members that were stopped at once, stopped in turn or killed, two at once, and five in turn. Stops and reboots of all followed two of these.
+- 16 power cuts under load, with each whole folder on ext4: of three members with and without a journal, of two, and of a plain office.
+- After one true loss and a `resume`: a stop, reboots, a new member, a wiped one, a replaced one, shrinking to one, a repair and growing again.
+
+A cut by `rig/power.py` did suspend the tokens of members. It makes each folder anew, and `revocations` with another inode looks like a copy. A true cut keeps the inode.

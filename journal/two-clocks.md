@@ -83,3 +83,16 @@ Nothing was found by these:
 - The hold at a starting member, under four senders at another. Its first `accepted` came 0.15 to 0.23 s after it served, against 0.16 to 0.22 s in 0.7. The others' longest wait was 0.12 s, against 0.13 s. That is six restarts each, on loopback.
 
 The simulator's members now put the time that they have heard on each command.
+
+## A second look for deadlines that never pass
+
+Another independent tester (a model) paused plain offices and three members for 13 s, and ran each case on 0.7 too.
+
+| case | a deadline of 25 s passed after | on 0.7 |
+| --- | --- | --- |
+| With a link, also with a kill at waking | 25 s | 25 s |
+| With no link, members | 28 s | 28 s |
+| With no link, a plain office | 42 s | 30 s |
+
+The last is the price of doubting a gap: it counts only once the relays answer. No mail whose deadline had passed in the pause left when the link returned.
+After a pause of nine days, that also held across a kill or a stop. The exception, as on 0.7, is mail that was accepted by a start which had never heard the time. It arrived a day late, as the fault model says.

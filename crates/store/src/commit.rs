@@ -49,6 +49,7 @@ pub struct Commit<'a> {
     pub(crate) effects: blake3::Hasher,
     changes_before: u64,
     is_forced: bool,
+    is_finished: bool,
 }
 
 /// A commit that reported failure and may be in the log all the same, where a start would replay it.
@@ -101,7 +102,7 @@ impl Store {
 
     pub(crate) fn begin_as_is(&mut self) -> Result<Commit<'_>> {
         if !self.db.is_autocommit() {
-            self.db.change("ROLLBACK", [])?;
+            self.db.roll_back()?;
         }
         // A reader can hold the write lock for a moment, and SQLite waits for that only before a transaction has read.
         self.db.change("BEGIN IMMEDIATE", [])?;
@@ -129,6 +130,7 @@ impl Store {
             sharers: BTreeMap::new(),
             effects: blake3::Hasher::new(),
             is_forced: false,
+            is_finished: false,
         })
     }
 }
@@ -202,6 +204,7 @@ impl Commit<'_> {
         }
         let has_changed_rows = self.store.db.total_changes() != self.changes_before;
         if !(has_changed_rows || self.is_forced || self.totals.header != self.store.totals.header) {
+            self.is_finished = true;
             return Ok(Vec::new());
         }
         if let Some(doubt) = &self.store.doubt {
@@ -217,6 +220,7 @@ impl Commit<'_> {
         }
         let totals = self.make_durable()?;
 
+        self.is_finished = true;
         self.written.clear();
         // A member with company may lose its last commits in a power cut, and then takes them from the log again.
         if self.store.was_alone == Some(true) {
@@ -289,8 +293,10 @@ impl Commit<'_> {
 
 impl Drop for Commit<'_> {
     fn drop(&mut self) {
-        if !self.store.db.is_autocommit() {
-            // If this fails, the next commit tries again.
+        // If this fails, the next commit tries again.
+        if !self.is_finished {
+            let _ = self.store.db.roll_back();
+        } else if !self.store.db.is_autocommit() {
             let _ = self.execute("ROLLBACK", []);
         }
         if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {

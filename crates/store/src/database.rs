@@ -384,12 +384,18 @@ fn connect_with(dir: &Path, key: Option<u32>, has_peers: bool) -> Result<Connect
 }
 
 impl Database {
+    /// SQLite may have done so already. Its rollback reads the first page again, and if that is bad it stops there, and
+    /// keeps the other changed pages in its cache as if they were stored.
+    pub fn roll_back(&self) -> Result<()> {
+        let rolled_back = if self.is_autocommit() { Ok(()) } else { self.execute_batch("ROLLBACK") };
+        let _ = self.release_memory();
+        Ok(rolled_back?)
+    }
+
     /// A commit whose flush ran out of room is whole in the WAL. This writes one that changes nothing in its place. If
     /// that has no room either, it may not have written a byte, so the failed one is cut off.
     pub fn void_failed_commit(&self, mender: &Mender) -> Result<()> {
-        if !self.is_autocommit() {
-            self.execute_batch("ROLLBACK")?;
-        }
+        self.roll_back()?;
         match self.pragma_update(None, "user_version", FORMAT).map_err(Error::from) {
             Err(error) if error.is_lack_of_room() => mender.cut_failed_commit(),
             written => written,

@@ -108,6 +108,32 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 
 **Left as it is.** A member whose writes fail while it rebuilds its WAL calls its database damaged, though it recovers. With `redo` deleted on a disk that stays full, an office starts but cannot collect.
 
+## What a second tester (a model) found in those fixes
+
+Reads failed in bursts, from a chosen read on, in all files or in some. All of this was at a plain office.
+
+| find | cause | test |
+| --- | --- | --- |
+| A start that could read neither `redo` nor `commits` served without its last commits, and wrote over them. Or it began its generations at 0, and the next power cut lost mail; one outage of the whole disk was enough for that. 13 of 333 starts, and 0 of about 345 since. | Twenty tries take no time, so an outage passed for bad sectors, and an unreadable count for 0. A try now counts only if the disk answers elsewhere. | `start_in_an_outage_loses_mail.py` |
+| Bursts that began within a mend still zeroed a sound WAL, and the store read as damaged. 18 of 20 runs, with no loss. Since the fix, 0 of 6 with all files failing. | The same. A WAL that fails while `commits` reads still counts as bad sectors. | None kept |
+| The `UNIQUE` failure, and then a `store.db` that fails its check for good. 0.7 is damaged so too. | SQLite's rollback reads the first page again. By its source, a bad page there ends the rollback, and leaves the other changed pages in the cache as if stored. Later commits then write some of them. A failed sync with a bad first page shows both effects. The cure is to empty the cache after a rollback. | `rollback_meets_a_bad_page.py` |
+
+**A sector of the WAL that stays bad** is mended at once, also beside one that fails every other read. Two cases are left.
+
+- If the first block is unreadable and not cached, SQLite's write of the header fails, and sends are refused until a restart. So it is in 0.7.
+- A mend tries that sector 40 times or more, under the store's lock. At 0.5 s for a failed read the office stood for 25 s, and 0.7 for 3 s.
+
+**A full disk after a power cut,** on ext4. The WAL is not synced, so a cut takes back what it has grown by since the kernel last wrote it, and frees that room.
+
+| | start |
+| --- | --- |
+| The disk fills after the cut, and `ballast` is there | Works, with 1.9 MB of WAL against 2 MB of ballast |
+| It was full before, so `ballast` is gone | Works, in the room that the cut has freed |
+| The same, and another program takes that room first | Lacks room. Nothing is lost, and it starts once there is some. |
+| The same, but the kernel had written the WAL back | Works |
+
+A member's WAL can outgrow its ballast, which was not tried. The smallest fix, not built: a flush also syncs the WAL whenever that is longer than at its last sync.
+
 ## What it costs
 
 Two offices on ext4, with 200 notes of 4,000 bytes one after another, each read and collected. Development builds in turn, on a machine with a load of about 200, so no time is given. Bytes are the kernel's count of what the offices dirtied.

@@ -48,7 +48,7 @@ The cost is more marks: a gap is any crash or unwitnessed start since the two la
 With three reads in ten failing, an office gave 151 answers of `corrupt` in 3 s. In scripts it stayed stuck after the errors had ended, sent nothing for 90 s, failed a `UNIQUE` constraint, or exited. A restart cured the two cases that were tried, with no loss. 0.7 passes those scripts.
 A mend now first reads the WAL, each frame up to 20 times, and writes nothing if it is sound. The test is `some_reads_fail`.
 That still stuck when seven reads in ten failed, as some frame then fails 20 times. So a mend also waits while any frame reads only at a later try. A script then passed 14 rounds each at three, seven and eight in ten.
-Errors that begin in the middle of a mend were not tried. How the `UNIQUE` failure came about was not traced.
+Errors that begin in the middle of a mend, and the `UNIQUE` failure, are in [one-log](one-log.md#what-a-second-tester-a-model-found-in-those-fixes).
 
 0.7 has a like fault at a start: with 5 reads in 1,000 failing after a kill, it came up a commit short and then refused its store. Today's code bore 15 such starts.
 

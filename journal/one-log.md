@@ -115,8 +115,8 @@ Reads failed in bursts, from a chosen read on, in all files or in some. All of t
 | find | cause | test |
 | --- | --- | --- |
 | A start that could read neither `redo` nor `commits` served without its last commits, and wrote over them. Or it began its generations at 0, and the next power cut lost mail; one outage of the whole disk was enough for that. 13 of 333 starts, and 0 of about 345 since. | Twenty tries take no time, so an outage passed for bad sectors, and an unreadable count for 0. A try now counts only if the disk answers elsewhere. | `start_in_an_outage_loses_mail.py` |
-| Bursts that began within a mend still zeroed a sound WAL, and the store read as damaged. 18 of 20 runs, with no loss. Since the fix, 0 of 6 with all files failing. | The same. A WAL that fails while `commits` reads still counts as bad sectors. | None kept |
-| The `UNIQUE` failure, and then a `store.db` that fails its check for good. 0.7 is damaged so too. | SQLite's rollback reads the first page again. By its source, a bad page there ends the rollback, and leaves the other changed pages in the cache as if stored. Later commits then write some of them. A failed sync with a bad first page shows both effects. The cure is to empty the cache after a rollback. | `rollback_meets_a_bad_page.py` |
+| Bursts that began within a mend still zeroed a sound WAL, and the store read as damaged. 18 of 20 runs, with no loss. Since the fix, 0 of 6 with all files failing. | The same. Bursts in the WAL alone still do it (4 of 4 runs, no loss), as they look like bad sectors. | None kept |
+| The `UNIQUE` failure, and then a `store.db` that fails its check for good. 0.7 is damaged so too. | SQLite's rollback reads the first page again. By its source, a bad page there ends the rollback, and leaves the other changed pages in the cache as if stored. Later commits then write some of them. A failed sync with a bad first page shows both effects. A rollback now empties the cache. | `rollback_meets_a_bad_page.py` |
 
 **A sector of the WAL that stays bad** is mended at once, also beside one that fails every other read. Two cases are left.
 

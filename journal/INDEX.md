@@ -8,6 +8,7 @@ Each replaces what earlier pages say of its subject.
 
 | page | subject |
 | --- | --- |
+| [fixes-of-0.8](fixes-of-0.8.md) | What fixing by cause gave and bred, and the debts that it leaves |
 | [one-log](one-log.md) | The redo log, why it holds pages, and what each fault leaves. It replaces `log-parity`. |
 | [tokens-in-the-store](tokens-in-the-store.md) | Only the store grants access, and doubt suspends |
 | [two-clocks](two-clocks.md), [disks-that-may-be-old](disks-that-may-be-old.md) | Which clock may end a key, and who may declare a member dead |

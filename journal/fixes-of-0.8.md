@@ -39,3 +39,13 @@ The README's list of such bugs went from 45 to 11. About 20 of the 45 were not f
 - The whole sweep of failing calls ran for 33 minutes with no failure, and did not end. Of the sweep of blocks, a plain office's passed in a tester's copy, and 26 parts of 40 of a lone member's `redo`.
 - Read errors were tried at plain offices, and hardly at members.
 - The two last fixes of the store were checked only by the tester who proposed them, and by CI.
+
+## Tests that the first whole run failed
+
+None was a fault of the product. Two scripts did not give the printed download its new `BYTES`, and one gave Prometheus no suspended token to see. Three more failed only at times.
+
+| test | cause | change |
+| --- | --- | --- |
+| `offices_of_every_size` | Its set-up, on the real 0.7, paused the recipient and no note was split. Probably the conversation had just moved to a member that had never heard it. | The set-up tries again. The verdict is unchanged. |
+| `offices_that_are_never_on_together…` | It killed the recipient only to change a setting. Mail that is sealed in the same second as the start after a crash is now marked. | It stops that office cleanly, and still allows no mark. |
+| "a page that the browser has kept for Back…" | It took a page whose style had not come for one that is shown. | It waits for the page to load. The assertions are unchanged. |

@@ -170,7 +170,8 @@ test("a page that the browser has kept for Back does not outlive its link", { sk
       () => undefined,
     );
   await evaluate("history.back()");
-  const isShown = `location.hostname === "127.0.0.1" && !!document.querySelector("#unlock, #compose")`;
+  // Until its style has come, a page is not painted, and all its forms count as visible.
+  const isShown = `location.hostname === "127.0.0.1" && document.readyState === "complete"`;
   await until(() => evaluate(`${isShown} && [...document.forms].some((form) => form.checkVisibility())`));
   assert.equal(await evaluate(`document.querySelector("#subject").value`), "");
   assert.equal(await evaluate(`document.querySelector("#token").checkVisibility()`), true);

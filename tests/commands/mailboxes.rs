@@ -40,7 +40,9 @@ fn parcels_in(office: &Office) -> u64 {
 fn offices_that_are_never_on_together_get_their_mail_and_their_receipts() {
     let network = Network::up(4, 48);
     let [day, night, its_mailbox, own_mailbox] = &network.offices[..] else { unreachable!() };
-    [day, night].into_iter().for_each(Office::kill);
+    day.kill();
+    // After a crash it would mark mail that is sealed within the second of its next start.
+    night.stop_with(Signal::TERM);
     start_with_mailbox(night, its_mailbox).stop(Signal::TERM);
 
     let mut daytime = start_with_mailbox(day, own_mailbox);

@@ -29,7 +29,8 @@ impl Checker {
         if let Some(later) = known.last_delivered.filter(|&last| self.is_before(id, last)) {
             self.breach(Promise::Order, format_args!("{id} was delivered after {later}"));
         }
-        if in_doubt && !self.may_be_in_doubt(id) && (is_direct || !self.was_sealed_while_blind(id)) {
+        let may_be_replay = if is_direct { Self::was_sealed_across_a_crash } else { Self::was_sealed_while_blind };
+        if in_doubt && !self.may_be_in_doubt(id) && !may_be_replay(self, id) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} is marked `redelivered`, and cannot be a repeat"));
         }
         if first_time {

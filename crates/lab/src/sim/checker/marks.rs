@@ -84,6 +84,13 @@ impl Checker {
         times.is_some_and(|(sealed_at, until)| sealed_at <= until.saturating_add(SEAL_DATE_ERROR))
     }
 
+    /// Its sender sealed it before it had met its recipient after a crash. A greeting says that there was one, and not when.
+    pub(super) fn was_sealed_across_a_crash(&self, id: MessageId) -> bool {
+        let facts = &self.messages[&id];
+        let last_met = facts.sealed_in_start.and(facts.keyed_for_start);
+        last_met.is_some_and(|start| self.recipient(id).crashed.last() >= Some(&start))
+    }
+
     /// Each end may have lost a run, for all that it can tell: the sender since it accepted the message, and the recipient
     /// before a start that they had not then met in. A greeting may answer an old question, so that loss may be older.
     /// A mailbox is a sender too, whose meetings are not followed here.

@@ -55,7 +55,10 @@ impl Checker {
     fn fault_in(&self, id: MessageId, before: Progress, progress: Progress) -> Option<&'static str> {
         let (facts, recipient) = (&self.messages[&id], self.recipient(id));
         let (delivered, may_be_lost) = (facts.delivered.is_some(), facts.recipient_went_back || facts.damaged_in_inbox);
-        let may_have_lost_track = self.may_be_in_doubt(id) || recipient.ever_revoked || self.may_be_forgotten(id);
+        let may_have_lost_track = self.may_be_in_doubt(id)
+            || self.was_sealed_across_a_crash(id)
+            || recipient.ever_revoked
+            || self.may_be_forgotten(id);
         let cannot_be_resent =
             || facts.damaged_in_inbox || UNSENDABLE.into_iter().any(|reason| self.has_cause(id, reason));
         match progress {

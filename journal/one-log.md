@@ -144,6 +144,7 @@ Two offices on ext4, with 200 notes of 4,000 bytes one after another, each read 
 | KB | 265, 263, 270 | 260, 237, 261 |
 
 A commit has the same three syncs, and a generation has one of `versions` for one of the WAL's header. The second copy of each page costs no more bytes than the padding and the sums did: the WAL is overwritten in the cache, and seldom reaches the disk. An office that is mostly idle writes it back too, which was not measured. Nor were members, whose WAL now holds 32 MiB in place of 64, so that both files take the old room.
+[Later runs at full size](where-the-time-goes.md) showed no cost in the mission, but saturated members on a disk read 15 to 55% less.
 
 **Estimates, not built.** A commit is now about nine blocks of `redo` and one of `commits`. With changed bytes only, most would be two and one, as with a log of commands, and the first commit of a generation as now. That pays only with longer generations than nine commits. A block says nothing of what its bytes mean, so only `Flush::run` and `lay_over` would change.
 

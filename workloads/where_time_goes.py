@@ -66,13 +66,14 @@ def look(nodes: dict[Path, str], at: float) -> Look:
 
 def watch(lab: subprocess.Popen[bytes], folder: Path) -> list[Look]:
     """Waits for the lab to end."""
-    start, looks, count = time.monotonic(), [], -1
+    start, looks, grown_at = time.monotonic(), [], 0.0
     nodes: dict[Path, str] = {}
     while lab.poll() is None:
-        # Nodes start for a while, so the choice is made again until it has stopped growing.
-        if not nodes or len(nodes) != count:
+        # Nodes start in bursts, and offices last, so the choice is made again until it has not grown for a while.
+        if "office" not in nodes.values() or time.monotonic() < grown_at + 10:
             time.sleep(3)
             count, nodes = len(nodes), watched_nodes(folder)
+            grown_at = time.monotonic() if len(nodes) > count else grown_at
         time.sleep(0.25)
         looks.append(look(nodes, time.monotonic() - start))
     return looks

@@ -7,7 +7,7 @@ Each change then went to an independent tester (a model), and the riskiest of th
 
 | cause | its page | found by its testers | of those, new with the change |
 | --- | --- | --- | --- |
-| SQLite's WAL was the only record | [one-log](one-log.md) | 8 | 7, of which 3 lost confirmed mail |
+| SQLite's WAL was the only record | [one-log](one-log.md) | 8 | 7, of which 3 lost confirmed mail, and one gave advice that did |
 | Tokens lay in files and in the store | [tokens-in-the-store](tokens-in-the-store.md) | 5 | Not told apart |
 | Running time passed for true time | [two-clocks](two-clocks.md) | 4 | 2 |
 | A store that may have gone back guessed | [proof-after-a-rollback](proof-after-a-rollback.md) | 1 repeat, and 3 allowances of the checkers that were too wide | The allowances |
@@ -30,8 +30,9 @@ The README's list of such bugs went from 45 to 11. About 20 of the 45 were not f
 
 | debt | size |
 | --- | --- |
-| A cursor keeps its last 64 digests | 13 µs and 26% more bytes for a note, in a test of the store alone. Sixteen would cost a quarter. |
+| A cursor keeps its last 64 digests | 13 µs and 26% more bytes for a note, in a test of the store alone with 3,000 senders. Sixteen would cost a quarter. |
 | Syncs in series | Still 9.4. None has been taken off the path. |
+| Three saturated members on a real disk | They read 5,700 to 11,200 notes a second, against 11,800 to 13,900 in 0.7. [Not traced](where-the-time-goes.md). |
 | Thin LTO | 7% more processor than fat, for a build of 2.5 minutes in place of 9.5 |
 
 ## Not shown
@@ -42,11 +43,11 @@ The README's list of such bugs went from 45 to 11. About 20 of the 45 were not f
 
 ## Tests that the first whole run failed
 
-Two scripts did not give the printed download its new `BYTES`, and one gave Prometheus no suspended token to see. Three more failed only at times.
+Three scripts did not give the printed download its new `BYTES`, and one gave Prometheus no suspended token to see. Three more failed only at times.
 
 | test | cause | change |
 | --- | --- | --- |
-| `offices_of_every_size` | Its set-up, on the real 0.7, paused the recipient and no note was split. Probably the conversation had just moved to a member that had never heard it. | The set-up tries again. The verdict is unchanged. |
+| `offices_of_every_size` | Its set-up, on the real 0.7, paused the recipient and no note was split. Probably the conversation had just moved to a member that had never heard it. | The set-up tries again, but only on an earlier release. The verdict is unchanged. |
 | `offices_that_are_never_on_together…` | It killed the recipient only to change a setting. Mail that is sealed in the same second as the start after a crash is now marked. | It stops that office cleanly, and still allows no mark. |
 | "a page that the browser has kept for Back…" | It took a page whose style had not come for one that is shown. | It waits for the page to load. The assertions are unchanged. |
 
@@ -58,3 +59,5 @@ In that seed the recipient crashed, the mail was accepted after its restart and 
 | Take the sender's doubt out again | No: a repeat with no mark is a wrong answer, and a needless doubt is not. |
 | Have the greeting say when the recipient was last blind, and doubt only what was sealed before | The right fix. It is a new field on the wire, and there was no time to test one. |
 | Let the checker allow just this: mail that was sealed before its sender had met the recipient after a crash | Chosen. **It is a looser check,** until the greeting says when. |
+
+A second reader (a model) found the first form of that allowance wider than the product's behaviour in two ways, and both are closed. It may now be too narrow for mail that is sealed again, which no seed in CI does.

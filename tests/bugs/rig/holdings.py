@@ -5,20 +5,22 @@ import time
 from signal import SIGCONT, SIGSTOP
 
 from .office import digest
+from .program import PROGRAM
 from .verdict import need, until, within
 
 DRAFT = "0" * 32
 
 
 def split_for_a_paused_office(hub, field):
-    """Their ids and bodies. A member that has only now been given the conversation has never heard the recipient, and
-    splits nothing. The recipient then runs again and takes the notes."""
+    """Their ids and bodies. Members of an earlier release have once split nothing, perhaps as the conversation moved.
+    The recipient then runs again and takes the notes. This version gets no second try."""
     field.signal(SIGSTOP)
     # In one commit, since nothing more is split once the recipient is found silent.
     notes = [b"queued " + os.urandom(8).hex().encode() for _ in range(5)]
     ids = hub.batch(field, [({"Idempotency-Key": digest(body)}, body) for body in notes])
-    if within(lambda: all(hub.message(id).get("exposure") for id in ids), 30):
+    if within(lambda: all(hub.message(id).get("exposure") for id in ids), 60):
         return dict(zip(ids, notes, strict=True))
+    need(hub.program != PROGRAM, "the notes are not split")
     field.signal(SIGCONT)
     need(len(field.take(len(notes), 60)) == len(notes), "not delivered")
     until(lambda: hub.fates(ids) == {("collected", None): len(notes)}, 60, "not collected")

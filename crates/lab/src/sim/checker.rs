@@ -51,6 +51,8 @@ struct MessageFacts {
     sealed: bool,
     /// Its recipient's latest start when it was first sealed.
     sealed_in_start: Option<u32>,
+    /// The start that its sender had last met by then.
+    sealed_for_start: Option<u32>,
     first_sealed_at: Option<Nanos>,
     /// It was sealed, and its recipient then went back to a disk that did not know itself to be old.
     sealed_before_copy_back: bool,

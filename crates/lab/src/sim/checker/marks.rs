@@ -84,11 +84,11 @@ impl Checker {
         times.is_some_and(|(sealed_at, until)| sealed_at <= until.saturating_add(SEAL_DATE_ERROR))
     }
 
-    /// Its sender sealed it before it had met its recipient after a crash. A greeting says that there was one, and not when.
+    /// Its sender sealed it, and only then met its recipient after a crash. A greeting says that there was one, and not when.
     pub(super) fn was_sealed_across_a_crash(&self, id: MessageId) -> bool {
-        let facts = &self.messages[&id];
-        let last_met = facts.sealed_in_start.and(facts.keyed_for_start);
-        last_met.is_some_and(|start| self.recipient(id).crashed.last() >= Some(&start))
+        let Some(met_before) = self.messages[&id].sealed_for_start else { return false };
+        let last_met = self.contacts.get(&(id.from, id.to)).and_then(|contacts| contacts.ever.last());
+        self.recipient(id).crashed.iter().any(|crashed| *crashed >= met_before && Some(crashed) < last_met)
     }
 
     /// Each end may have lost a run, for all that it can tell: the sender since it accepted the message, and the recipient

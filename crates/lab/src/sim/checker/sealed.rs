@@ -14,9 +14,11 @@ impl Checker {
             self.breach(Promise::Secrecy, format_args!("the mailbox can read {id}"));
         }
         let start = self.recipient(id).starts;
+        let last_met = self.last_start_met(id);
         self.messages.entry(id).and_modify(|facts| {
             facts.sealed = true;
             facts.sealed_in_start.get_or_insert(start);
+            facts.sealed_for_start.get_or_insert(last_met);
             facts.first_sealed_at.get_or_insert(self.now);
         });
         self.note_left(id);

@@ -5,13 +5,12 @@ import time
 from signal import SIGCONT, SIGSTOP
 
 from .office import digest
-from .program import PROGRAM
 from .verdict import need, until, within
 
 DRAFT = "0" * 32
 
 
-def split_for_a_paused_office(hub, field):
+def split_for_a_paused_office(hub, field, is_earlier_release):
     """Their ids and bodies. Members of an earlier release have once split nothing, perhaps as the conversation moved.
     The recipient then runs again and takes the notes. This version gets no second try."""
     field.signal(SIGSTOP)
@@ -20,7 +19,7 @@ def split_for_a_paused_office(hub, field):
     ids = hub.batch(field, [({"Idempotency-Key": digest(body)}, body) for body in notes])
     if within(lambda: all(hub.message(id).get("exposure") for id in ids), 60):
         return dict(zip(ids, notes, strict=True))
-    need(hub.program != PROGRAM, "the notes are not split")
+    need(is_earlier_release, "the notes are not split")
     field.signal(SIGCONT)
     need(len(field.take(len(notes), 60)) == len(notes), "not delivered")
     until(lambda: hub.fates(ids) == {("collected", None): len(notes)}, 60, "not collected")
@@ -29,7 +28,7 @@ def split_for_a_paused_office(hub, field):
 class Holdings:
     """Gives the first office collected mail, an inbox, a draft and keyed notes. The second office is then off."""
 
-    def __init__(self, net, collected=140):
+    def __init__(self, net, collected=140, is_earlier_release=False):
         self.net, (hub, field) = net, net.offices
         bodies = [b"collected %d" % number for number in range(collected)]
         ids = hub.batch(field, [({"Idempotency-Key": digest(body)}, body) for body in bodies])
@@ -38,7 +37,7 @@ class Holdings:
         self.received = {field.send(hub, body): body for body in (b"received %d" % number for number in range(3))}
         until(lambda: field.fates(self.received) == {("delivered", None): 3}, 60, "not received")
         hub.draft(field, DRAFT, "a draft")
-        self.queued = until(lambda: split_for_a_paused_office(hub, field), 120, "the notes are not split")
+        self.queued = until(lambda: split_for_a_paused_office(hub, field, is_earlier_release), 120, "nothing is split")
         field.kill()
         self.sent = dict(list(zip(ids, bodies, strict=True))[::9]) | self.queued
 

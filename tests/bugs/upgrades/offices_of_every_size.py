@@ -33,7 +33,7 @@ def what_is_wrong(version, size, how):
     until(lambda: all(member.serves() for member in net.members), 90, "the members do not serve")
     if size == 1:
         leave_alone(net, old)
-    holdings = Holdings(net)
+    holdings = Holdings(net, is_earlier_release=not CONTROL)
     for member in rng.sample(net.members, size):
         member.stop(how)
     net.down()

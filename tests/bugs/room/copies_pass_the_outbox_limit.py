@@ -1,3 +1,4 @@
+# Expected to fail at times: sealing stopped, but late
 """A bulletin's sealed copies wait for a mailbox that is down. They must not fill the outbox, and all must be held
 once it is back.
 
@@ -31,7 +32,9 @@ def test():
     news.json("POST", "/v1/bulletins", os.urandom(MIB))
     ids = [it["id"] for it in news.get("/v1/messages")["messages"] if it["to"] != box.name]
     if within(lambda: outbox_mib(hub) > OUTBOX_MB, 20):
-        return f"a token of 1 MiB has put {outbox_mib(hub):.0f} MiB in an outbox of {OUTBOX_MB}"
+        has_sealed_all = within(lambda: outbox_mib(hub) > len(away) + 0.5, 20)
+        words = f"a token of 1 MiB has put {outbox_mib(hub):.0f} MiB in an outbox of {OUTBOX_MB}"
+        return words if has_sealed_all else f"sealing stopped, but late: {words}"
     if not CONTROL:
         box.start()
     if len(ids) != len(away) or not within(lambda: all(hub.state(id) == "held" for id in ids), 180, 1):

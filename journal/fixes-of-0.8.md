@@ -15,7 +15,7 @@ Each change then went to an independent tester (a model), and the riskiest of th
 | Answers claimed too much; the edges | [answers-that-claim-too-much](answers-that-claim-too-much.md), [edges-that-guessed](edges-that-guessed.md) | 4 | Not told apart |
 | The page | [page-sessions](page-sessions.md), [staff-page-wrong-answers](staff-page-wrong-answers.md) | 6 | Not told apart |
 
-The README's list of such bugs went from 45 to 11. About 20 of the 45 were not fixed, but moved: to the fault model, to the changelog's steps for old releases, or to the guide that explains a cautious answer.
+The README's list of such bugs went from 45 to 12. About 20 of the 45 were not fixed, but moved: to the fault model, to the changelog's steps for old releases, or to the guide that explains a cautious answer.
 
 ## Wrong guesses
 

@@ -42,16 +42,12 @@ fn assert_steady_mail_is_soon_as_quick_after(interruption: [Action; 2]) {
     assert!(after <= usual * 11 / 10, "it stays slow: {after:?} against {usual:?}");
 }
 
-/// Expected to fail: only an answered ask lowers the estimate of a peer's lag, and steady mail seldom asks.
 #[test]
-#[should_panic(expected = "it stays slow")]
 fn steady_mail_is_as_quick_as_before_ten_seconds_after_its_link_dropped() {
     assert_steady_mail_is_soon_as_quick_after(link_drops());
 }
 
-/// Expected to fail: the same estimate holds each message for the receipt of the one before.
 #[test]
-#[should_panic(expected = "it stays slow")]
 fn steady_mail_is_as_quick_as_before_ten_seconds_after_its_recipient_stopped() {
     assert_steady_mail_is_soon_as_quick_after(recipient_stops());
 }

@@ -2,12 +2,14 @@
 //!
 //! Only an ask on more lanes than there are jammers can raise the estimate, since jammers can hold any other. One such
 //! wide ask reaches a peer that is there, however late. So later ones only look for its return, and take few lanes again.
+//! Steady mail seldom asks, so the estimate fades by itself while no ask is out.
 
 use crate::links::{backoff, jitter};
 use crate::wire::Control;
 use crate::{OfficeTuning, Time};
 
 const PROBES_A_REVIEW: u32 = 128;
+const LEAST_HALF_LIFE: Time = Time::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 enum State {
@@ -36,13 +38,23 @@ pub(super) struct Asking {
     /// The same for a wide ask, with its count. It outlives the asking, since queued shares can hold it for minutes.
     timed: Option<(u64, Time)>,
     wide_until: Time,
-    /// How much later than that answers come.
+    /// How much later than that answers come, and when that was last borne out.
     lag: Time,
+    lag_seen_at: Time,
 }
 
 impl Asking {
-    pub fn lag(&self) -> Time {
-        self.lag
+    /// It halves each time that an answer so late could have come, and has not.
+    pub fn lag(&self, now: Time) -> Time {
+        let (mut lag, mut at) = (self.lag, self.lag_seen_at);
+        while !lag.is_zero() && !matches!(self.state, State::Asking { .. }) {
+            at += LEAST_HALF_LIFE + lag * 3 / 2;
+            if now < at {
+                break;
+            }
+            lag = Time::from_millis(lag.as_millis() as u64 / 2);
+        }
+        lag
     }
 
     /// When the ask that is out is repeated.
@@ -107,6 +119,7 @@ impl Asking {
         if is_wide {
             self.timed.get_or_insert((count, now + round_trip));
         }
+        (self.lag, self.lag_seen_at) = (self.lag(now), now);
         let timeout = round_trip * 5 / 4 + tuning.answer_grace() + self.lag * 3 / 2;
         self.state = match self.state {
             State::Idle => {
@@ -137,7 +150,7 @@ impl Asking {
         let timed = self.timed.filter(|(count, _)| echoed <= *count);
         self.timed.take_if(|(count, _)| echoed >= *count);
         // One late answer may only mean a pause or a cut, so the estimate at most doubles.
-        let most = (self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag());
+        let most = (self.lag(now) * 2 + tuning.heartbeat).min(tuning.longest_lag());
         let proven = timed.map_or(Time::ZERO, |(_, expected_at)| now.saturating_sub(expected_at).min(most));
         // No jammer can have held up a wide ask, so the silence was a queue's.
         if proven > tuning.answer_grace() {
@@ -145,20 +158,28 @@ impl Asking {
         }
         match self.state {
             State::Asking { first_count, .. } if echoed < first_count => {
-                self.lag = self.lag.max(proven);
+                self.raise_lag(now, proven);
                 return;
             }
             State::Asking { .. } => {
-                self.lag = proven.max((self.lag + self.lag.min(now.saturating_sub(self.expected_at))) / 2)
+                self.lag = proven.max((self.lag + self.lag.min(now.saturating_sub(self.expected_at))) / 2);
+                self.lag_seen_at = now;
             }
-            State::Idle | State::Unreachable { .. } => self.lag = self.lag.max(proven),
+            State::Idle | State::Unreachable { .. } => self.raise_lag(now, proven),
         }
         self.state = State::Idle;
     }
 
+    fn raise_lag(&mut self, now: Time, lag: Time) {
+        if lag >= self.lag(now) {
+            (self.lag, self.lag_seen_at) = (lag, now);
+        }
+    }
+
     /// The peer says that frames wait so long to reach it. That explains a late answer, with no need for jammers.
     pub fn on_delay_told(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
-        (self.lag, self.wide_until) = (self.lag.max(delay).min(tuning.longest_lag()), Time::ZERO);
+        self.raise_lag(now, delay.min(tuning.longest_lag()));
+        self.wide_until = Time::ZERO;
         if let State::Asking { retry_at, .. } = &mut self.state {
             *retry_at = (*retry_at).max(now + self.lag);
         }
@@ -198,7 +219,7 @@ mod tests {
     const ROUND_TRIP: Time = Time::from_millis(100);
 
     #[test]
-    fn answers_held_just_short_of_each_timeout_never_lengthen_it_but_a_real_queue_does() {
+    fn answers_held_just_short_of_each_timeout_never_lengthen_it_but_a_real_queue_does_for_a_while() {
         let (tuning, mut rng) = (OfficeTuning::default(), fastrand::Rng::with_seed(0));
         let (mut asking, mut now) = (Asking::default(), Time::ZERO);
         for count in 1..50 {
@@ -206,7 +227,7 @@ mod tests {
             now = asking.retry_at().unwrap() - Time::from_millis(1);
             asking.on_heard(now, count, &tuning);
         }
-        assert_eq!(asking.lag(), Time::ZERO);
+        assert_eq!(asking.lag(now), Time::ZERO);
 
         asking.on_asked(now, 50, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
         now = asking.retry_at().unwrap();
@@ -214,7 +235,8 @@ mod tests {
         asking.on_asked(now, 51, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
         asking.on_heard(now + ROUND_TRIP, 50, &tuning);
         asking.on_heard(now + ROUND_TRIP * 3, 51, &tuning);
-        assert_eq!(asking.lag(), ROUND_TRIP * 2);
+        let lags = [1, 2, 20].map(|later| asking.lag(now + Time::from_secs(later)));
+        assert_eq!(lags, [ROUND_TRIP * 2, ROUND_TRIP, Time::ZERO]);
     }
 
     #[test]

@@ -152,7 +152,7 @@ impl Conversation {
             }
             let path = Path {
                 links: &self.their_links,
-                lag: self.asking.lag(),
+                lag: self.asking.lag(cx.now),
                 count: self.session.count(),
                 is_stranger: false,
             };
@@ -237,7 +237,7 @@ impl Conversation {
     fn ask_at(&self, cx: &Context) -> Time {
         self.asking.retry_at().unwrap_or_else(|| {
             let greet_at = if self.announcement == Announcement::Greeting { Time::ZERO } else { Time::MAX };
-            let offer_at = self.sender.ask_at(cx, self.their_links.basis != Basis::Report, self.asking.lag());
+            let offer_at = self.sender.ask_at(cx, self.their_links.basis != Basis::Report, self.asking.lag(cx.now));
             greet_at.min(offer_at).min(self.receiver.ask_at.unwrap_or(Time::MAX))
         })
     }

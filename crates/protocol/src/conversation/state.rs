@@ -377,7 +377,8 @@ impl Conversation {
 
     pub fn send_shares(&mut self, cx: &mut Context, priority: Priority, most: usize) -> Vec<ShareOut> {
         let is_stranger = self.is_stranger(cx.now, cx.tuning);
-        let path = Path { links: &self.their_links, lag: self.asking.lag(), count: self.session.count(), is_stranger };
+        let path =
+            Path { links: &self.their_links, lag: self.asking.lag(cx.now), count: self.session.count(), is_stranger };
         self.keys.as_ref().map_or(Vec::new(), |keys| self.sender.send(cx, &path, (priority, most), keys.sending()))
     }
 
@@ -441,8 +442,12 @@ impl Conversation {
         if self.keys.is_some() && cx.links.is_usable() {
             self.update_their_links(cx);
             let is_stranger = self.is_stranger(cx.now, cx.tuning);
-            let path =
-                Path { links: &self.their_links, lag: self.asking.lag(), count: self.session.count(), is_stranger };
+            let path = Path {
+                links: &self.their_links,
+                lag: self.asking.lag(cx.now),
+                count: self.session.count(),
+                is_stranger,
+            };
             wake_at = wake_at.min(self.sender.step(cx, &path));
             wake_at = wake_at.min(self.send_control(cx, &mut needs));
             // Shares that left on the peer's card stop while it does not answer.

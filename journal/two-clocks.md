@@ -75,7 +75,7 @@ A receipt that is already in a socket could wait for the relays, and does not.
 The two jumps were found by asking of each stated cost whether 0.7 had it, and of each new reader of a clock whether it can run before the office's turn.
 A commit that falls between a jump and that turn still sees the jump, as in 0.7. So does a leader's log.
 
-The claim that no design helps `miscounted_sleep_with_no_link` holds only for answers that are given before the link returns. The office then knows enough to correct the row, and does not.
+The claim that no design helps `miscounted_sleep_with_no_link` holds only for answers that are given before the link returns. The office then knows enough to correct the row, [and now does](#correcting-the-dates).
 
 Nothing was found by these:
 
@@ -96,3 +96,22 @@ Another independent tester (a model) paused plain offices and three members for 
 
 The last is the price of doubting a gap: it counts only once the relays answer. No mail whose deadline had passed in the pause left when the link returned.
 After a pause of nine days, that also held across a kill or a stop. The exception, as on 0.7, is mail that was accepted by a start which had never heard the time. It arrived a day late, as the fault model says.
+
+## Correcting the dates
+
+When the relays have told the time, what they do not bear out of a sleep comes off the dates of the mail that was accepted after it. That is the sum which deadlines already use, so it took one more line in `count`.
+
+| option | verdict |
+| --- | --- |
+| Correct `accepted_at` as it is read | Not built. The audit, the page and the history each read it, and the error would have to be kept for ever. |
+| Move the rows that await a deadline, as deadlines are moved | Not built. Mail that was cancelled meanwhile would keep its date. |
+| **Move the rows by their order, up to the last of that start** | Kept. A later start dates mail by another clock. A row that was settled and already packed into the history is missed, which takes hundreds of cancels with no link. |
+| Also move dates forward, when the relays show more time than was counted | Not built. The machine may as well have been paused after the mail, and a right date would then become wrong. |
+
+## Two miscounts that cancel out
+
+This went to the fault model. History A: a sleep of three hours counts as none, mail with a deadline of two is accepted, and a short sleep counts as three. History B: the mail is accepted, and one true sleep of three hours follows.
+B must fail the mail and A must not. We keep B: mail that leaves after its deadline can mislead, a failure is said aloud, and A needs two opposite faults.
+
+A second reader (a model) tried to refute that the two look the same, and **succeeded against the script,** which left the wall clock right. A design that compares the two clocks would have passed it. But Linux adds the same amount to both at a resume,
+so the script now shifts both, and the reader found nothing else: a count of suspends fails, since B may have had a short one first. It noted that the failure carries no mark of this doubt. Each failure after a true sleep with no link would need one.

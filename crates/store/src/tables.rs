@@ -208,6 +208,18 @@ impl Tables for Commit<'_> {
         })
     }
 
+    fn backdate(&mut self, orders: RangeInclusive<u64>, by: Time) -> Result<()> {
+        for order in orders {
+            let sql = "SELECT row FROM sent WHERE ord = ?";
+            let is_it = |row: &OutboxRow| row.message.order == order;
+            for mut row in self.store.db.find_all(sql, [order], OutboxRow::WHAT, is_it)? {
+                row.message.sent_at_ms = row.message.sent_at_ms.saturating_sub(by.as_millis() as u64);
+                self.rewrite(&row)?;
+            }
+        }
+        Ok(())
+    }
+
     fn update_outgoing(&mut self, mut row: OutboxRow) -> Result<()> {
         self.note_outgoing(&row.message);
         let Outgoing { order, progress, .. } = row.message;

@@ -1,6 +1,6 @@
-# Expected to fail: `accepted_at` is 9 days ahead
 """A laptop's hardware clock adds nine days to a short sleep, and it accepts a note before its link is back. A true
-sleep of nine days would look the same to it. The recipient must still get the right date.
+sleep of nine days would look the same to it. Once it has a link, both ends must have the right date, also for a note
+that it cancelled meanwhile.
 
 --control: the sleep is measured rightly.
 """
@@ -20,12 +20,15 @@ def test():
     net.add_uptime(laptop, 0 if CONTROL else 9 * DAY)
     laptop.signal(SIGCONT)
     id, accepted = laptop.send(hq, b"a note"), net.now()
+    cancelled = laptop.send(hq, b"a mistake")
+    laptop.json("DELETE", f"/v1/messages/{cancelled}")
     net.signal_relays(SIGCONT)
     (entry,) = until(hq.inbox, 120, "the note does not arrive")
     if abs(error := seconds_of(entry["sent_at"]) - accepted) > 60:
         return f"the recipient's `sent_at` is out by {error:.0f} s"
-    if (error := laptop.message(id)["accepted_at"] - accepted) > DAY:
-        return f"`accepted_at` is {error / DAY:.0f} days ahead"
+    for each in (id, cancelled):
+        if abs(error := laptop.message(each)["accepted_at"] - accepted) > 60:
+            return f"`accepted_at` is out by {error:.0f} s"
 
 
 run(test)

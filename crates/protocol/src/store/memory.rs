@@ -205,6 +205,13 @@ impl Tables for MemoryTables {
         Ok(running.filter(|((_, order), _)| *order <= up_to).take(limit).map(|(_, id)| self.sent[id].message).collect())
     }
 
+    fn backdate(&mut self, orders: RangeInclusive<u64>, by: Time) -> Result<()> {
+        for sent in self.sent.values_mut().filter(|sent| orders.contains(&sent.message.order)) {
+            sent.message.sent_at_ms = sent.message.sent_at_ms.saturating_sub(by.as_millis() as u64);
+        }
+        Ok(())
+    }
+
     fn update_outgoing(&mut self, row: Outgoing) -> Result<()> {
         let sent = self.sent.get_mut(&row.id).ok_or_else(|| Inconsistent(format!("message {} is missing", row.id)))?;
         self.by_deadline.remove(&(std::mem::replace(&mut sent.message, row).deadline, row.order));

@@ -78,6 +78,8 @@ pub trait Tables {
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// The same for those up to this order whose deadlines are in running time.
     fn unstamped(&mut self, up_to: u64, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
+    /// Takes this off the dates of the messages with these orders, settled or not.
+    fn backdate(&mut self, orders: RangeInclusive<u64>, by: crate::Time) -> Result<(), Self::Error>;
     /// A row that is now settled becomes history. One that no longer `has_content` has its content and key erased.
     fn update_outgoing(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;
     /// Updates the row too. Its ledgers stay, and it is loaded with an empty key.

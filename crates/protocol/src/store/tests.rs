@@ -273,6 +273,25 @@ fn mail_that_is_accepted_before_the_office_has_noticed_a_sleep_is_dated_after_it
 }
 
 #[test]
+fn what_the_relays_do_not_bear_out_of_a_sleep_comes_off_the_dates_that_rested_on_it() {
+    for restarts in [false, true] {
+        let mut run = sleeper();
+        run(0, Command::Accept(vec![due_in(100)]));
+        run(30, Command::Accept(vec![due_in(100)]));
+        run(50, Command::Accept(vec![due_in(100)]));
+        if restarts {
+            run(50, Command::Start { key: 1, salt: None });
+        }
+        let last = run(50, Command::Accept(vec![due_in(100)])).sent.into_values().map(|sent| sent.message);
+        let unheard = last.max_by_key(|message| message.order).unwrap().sent_at_ms / 1000;
+        let tables = run(50, Command::CountSleeps { offset: Time::from_secs(1010) });
+        let mut dates = Vec::from_iter(tables.sent.values().map(|it| (it.message.order, it.message.sent_at_ms / 1000)));
+        dates.sort_unstable();
+        assert_eq!(dates, [(1, 1000), (2, 1010), (3, 1010), (4, if restarts { unheard } else { 1010 })]);
+    }
+}
+
+#[test]
 fn the_time_that_comes_with_a_command_dates_it_if_the_store_lags_but_not_after_a_sleep() {
     let mut tables = sleeper()(0, Command::TellOfFetching);
     let limits = Limits { messages: 9, bytes: 9, messages_per_recipient: 9, bytes_per_recipient: 9 };

@@ -70,5 +70,16 @@ makes it time out. It now waits for the cancel. The first failure left no log, s
   2 s earlier, gets those words and the credential. Without that save, closing a tab would lose its last words.
 - While another program has the port the page looks locked, and it opens again by itself when the office is back. Sign out prevents that.
 - From reading: behind a load balancer, members need one `token` file and clocks within five minutes.
-- A copy of the credential that is taken within its five minutes can be renewed until the token is revoked. Signing out does not end it.
 - Over plain HTTP to another machine nothing unsaved outlives a reload.
+
+## Ending a session
+
+A copy of the credential could be renewed for ever, even after Sign out. Each credential now names its session, a random number that renewals keep, and signing out records that number.
+
+| option | verdict |
+| --- | --- |
+| The stored credential cannot be renewed | Not built. A reload has nothing else. |
+| Signing out ends all of the token's sessions | Not built, though it is one counter. People who share a token would sign each other out. |
+| **One document for each token, with the sessions that have ended** | Kept. Only a sign-out writes, so the objection to a table of sessions does not hold. An entry goes after two weeks. The 1,001st ends all of that token's sessions, which bounds the document. |
+
+A sign-out that cannot reach the office within 3 s ends only the browser's copy. So does one in a tab that the browser has unloaded.

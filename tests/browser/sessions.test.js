@@ -57,11 +57,12 @@ test("a session has only its token's mail, manages nothing, and ends with the to
   for (const path of ["tokens", "backup", "audit"]) assert.equal(await status(own.credential, path), 403, path);
   assert.notEqual(own.key, scoped.key);
 
-  const [, start, end, rest = ""] = scoped.credential.split("~");
+  const [, start, end, session, rest = ""] = scoped.credential.split("~");
   for (const altered of [
-    `page~${start}~${end}0~${rest}`,
-    `page~${start}~${end}~.${rest.split(".").at(-1)}`,
-    "page~~~.",
+    `page~${start}~${end}0~${session}~${rest}`,
+    `page~${start}~${end}~1~${rest}`,
+    `page~${start}~${end}~${session}~.${rest.split(".").at(-1)}`,
+    "page~~~~.",
   ])
     assert.equal(await status(altered), 401, altered);
 
@@ -149,6 +150,23 @@ test("signing out also locks a tab whose page is not running just then", async (
   loading.release("pass");
   await other.locator("#token, #write").filter({ visible: true }).waitFor();
   assert.ok(await other.locator("#token").isVisible(), "it shows her mail");
+});
+
+test("signing out ends a copy of the credential, also over a restart, and no other session of that token", async () => {
+  await restartAt(0);
+  const owner = person(office(), "copied");
+  const [tab, elsewhere] = [await open(owner, owner), await sessionOf(owner)];
+  const copy = /page~[^"\\]+/.exec(await tab.stored())?.[0] ?? "";
+  const renewed = await sessionOf({ ...owner, token: copy });
+  await tab.page.reload();
+  await tab.page.getByText("Ready to send").waitFor();
+  assert.equal(await status(renewed.renewal), 200);
+  await tab.press("Sign out");
+  await tab.page.locator("#token").waitFor();
+  await restartAt(0);
+  for (const credential of [copy, renewed.credential, renewed.renewal])
+    assert.deepEqual([await status(credential), await status(credential, "session", "POST")], [401, 401]);
+  assert.equal(await status(elsewhere.credential), 200);
 });
 
 test("one can sign out of a reloaded page that the office has not answered", async () => {

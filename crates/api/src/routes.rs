@@ -67,7 +67,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", bare(get(status::json)))))
         .merge(needing(&[Right::Send, Right::Read], mail::routes(api.clone()).route_layer(at_the_keeper)))
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/fleet", bare(get(fleet::json)))))
-        .route("/v1/session", bare(post(session::begin)))
+        .route("/v1/session", bare(post(session::begin).delete(session::end)))
         .route("/v1/token", bare(get(status::of_token)))
         .route("/v1/openapi.json", bare(get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI))))
         .method_not_allowed_fallback(wrong_method)

@@ -195,6 +195,11 @@ fn document_of(name: &str) -> String {
     format!("{DOCUMENT_PREFIX}{name}")
 }
 
+/// `owner` is as in [`Access::owner`](super::Access::owner).
+pub(super) fn sign_outs_document(owner: Option<&str>) -> String {
+    format!("signed-out/{}", owner.unwrap_or_default())
+}
+
 fn leaver_mark(name: &str) -> DocumentEdit {
     (format!("{LEAVER_PREFIX}{name}"), Some(Vec::new()))
 }
@@ -352,6 +357,10 @@ impl Tokens {
             "the store has not taken the tokens in: see that its disk has room"
         );
         Ok((stored.as_deref().map(serde_json::from_slice).transpose()?.unwrap_or_default(), stored))
+    }
+
+    pub(super) fn sign_outs(&self, owner: Option<&str>) -> Result<Option<Vec<u8>>> {
+        Ok(self.reader.lock().document(&sign_outs_document(owner))?)
     }
 
     fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {

@@ -3,6 +3,7 @@
 /** @import { Session } from "./link.js" */
 import { adoptLink, currentLink, dropCredentials, meansOfRenewal, renewLink } from "./link.js";
 
+const SIGN_OUT_MS = 3000;
 const SILENCE_MS = 10_000;
 const RETRY_MS = 1000;
 /** A browser reports no progress on an upload, so its time is allowed for at this rate: 64 kbit/s. */
@@ -150,6 +151,12 @@ async function sessionFor(token) {
 export async function signIn(token) {
   isOfficeProven = false;
   adoptLink({ ...(await sessionFor(token)), isScoped: nameOf(token) !== undefined });
+}
+
+/** Ends any copy of the credential too. The next person does not wait long for an office that is out of reach. */
+export async function endSession() {
+  const told = requestWith(meansOfRenewal(), "session", { method: "DELETE" }).catch(() => {});
+  await Promise.race([told, new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS))]);
 }
 
 export async function renewSession() {

@@ -106,6 +106,11 @@ export function isLinkEnding() {
   return isEnding;
 }
 
+/** Unlike a reload, this is for good. */
+export function isLinkGivenUp() {
+  return isEnding && !isLeaving;
+}
+
 export function reload() {
   if (isLeaving) return;
   isEnding = isLeaving = true;

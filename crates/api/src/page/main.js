@@ -4,7 +4,7 @@
 import { awaitsAnswer, markRead, recoverUnanswered } from "./actions.js";
 import * as api from "./api.js";
 import { checkDraft, closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
-import { Locked, Outage, Refusal, renewSession, signIn } from "./connection.js";
+import { Locked, Outage, Refusal, endSession, renewSession, signIn } from "./connection.js";
 import { byId, say } from "./dom.js";
 import { unfinishedDrafts } from "./draft.js";
 import { isFetching } from "./files.js";
@@ -160,6 +160,7 @@ async function handOver() {
     if (!isLocked) return;
   }
   await storeUnsaved();
+  if (link.isLinkGivenUp()) await endSession();
   link.reload();
 }
 

@@ -2,7 +2,7 @@
 
 use super::{
     DOCUMENT_PREFIX, ENDED_PREFIX, LAST_ENDED, REVOKED_PREFIX, Record, STANDING, Scope, Standing, Token, Tokens,
-    check_name, document_of, leaver_mark, owner_of,
+    check_name, document_of, leaver_mark, owner_of, sign_outs_document,
 };
 use crate::error::{Error, Result};
 use crate::types::Code;
@@ -85,6 +85,7 @@ impl Tokens {
         let provided = vec![token.is_unchanged()];
         let mut change = Change { provided, edits: vec![(document_of(name), None)] };
         change.end(&token.owner);
+        change.edits.push((sign_outs_document(Some(&token.owner)), None));
         change.edits.extend(token.is_personal().then(|| leaver_mark(name)));
         if matches!(self.first_revoked(name), Ok(None)) {
             change.edits.push((format!("{REVOKED_PREFIX}{name}"), Some(stored.clone())));

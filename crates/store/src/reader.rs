@@ -29,6 +29,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const MANY_CHANNELS: usize = 64;
+/// A millisecond's worth.
+const ORDERS_AT_ONCE: usize = 16_384;
 
 pub struct Reader {
     pub(crate) dir: PathBuf,
@@ -56,6 +58,19 @@ pub struct InboxFilter<'a> {
     /// The `order` of the last one seen.
     pub after: Option<u64>,
     pub newest_first: bool,
+}
+
+/// Where [`Reader::inbox_orders`] goes on.
+#[derive(Clone, Copy)]
+pub struct InboxPlace {
+    channel: i64,
+    after: u64,
+}
+
+impl Default for InboxPlace {
+    fn default() -> Self {
+        Self { channel: i64::MIN, after: 0 }
+    }
 }
 
 /// A comparison and a direction in SQL, and the order to go on from.
@@ -294,6 +309,20 @@ impl Reader {
             rows.extend(self.db.all(&sql, values, InboxRow::WHAT)?);
         }
         Ok(first_page(rows, |row| row.message.order, filter.newest_first, limit))
+    }
+
+    /// Adds the orders of some listed messages to `orders`, channel by channel. It reads only an index.
+    pub fn inbox_orders(&self, from: InboxPlace, orders: &mut Vec<u64>) -> Result<Option<InboxPlace>> {
+        let sql = "SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1";
+        let Some(channel) = self.db.numbers::<i64, Vec<_>>(sql, [from.channel])?.pop() else { return Ok(None) };
+        let sql = "SELECT ord FROM inbox WHERE channel = ? AND ord > ? ORDER BY ord LIMIT ?";
+        let after = if channel == from.channel { from.after } else { 0 };
+        let page: Vec<u64> = self.db.numbers(sql, (channel, after, ORDERS_AT_ONCE))?;
+        orders.extend(&page);
+        Ok(match page.get(ORDERS_AT_ONCE - 1) {
+            Some(&after) => Some(InboxPlace { channel, after }),
+            None => channel.max(from.channel).checked_add(1).map(|channel| InboxPlace { channel, after: 0 }),
+        })
     }
 
     /// Reads no other sender's rows. The index is by channel first, so it gives up if those are many.

@@ -1,4 +1,3 @@
-# Expected to fail at times: an empty inbox has unread mail
 """A program collects one message of a large inbox, and the staff page's next answer comes before the search for it has
 ended. The program then collects all. The next complete answer must count none as unread.
 

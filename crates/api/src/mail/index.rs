@@ -182,12 +182,8 @@ impl Index {
         self.run("INSERT INTO received VALUES (?, ?, ?)", (order, item, id.to_string()))
     }
 
-    pub fn count_received(&self) -> Result<u64> {
-        self.db.prepare_cached("SELECT count(*) FROM received")?.query_row([], |row| row.get(0))
-    }
-
-    pub fn received_between(&self, lowest: u64, highest: u64) -> Result<Vec<u64>> {
-        self.all("SELECT ord FROM received WHERE ord BETWEEN ? AND ?", [lowest, highest], |row| row.get(0))
+    pub fn received_orders(&self) -> Result<Vec<u64>> {
+        self.all("SELECT ord FROM received", [], |row| row.get(0))
     }
 
     /// An item goes with its last message.

@@ -24,7 +24,7 @@ const BATCH: usize = 256;
 const BATCH_BYTES: u32 = 1 << 20;
 /// How long one request may spend on catching up.
 const TURN: Duration = Duration::from_millis(200);
-/// The same, when all that is left is to look for what has been collected or has failed.
+/// The same, when all that is left is to look for sent mail that has settled.
 const CHECKING_TURN: Duration = Duration::from_millis(40);
 /// A read that fails may be slow, and is logged.
 const REREAD_EVERY: Duration = Duration::from_secs(5);
@@ -65,23 +65,13 @@ impl Walk {
     }
 }
 
-/// How the answers since the last complete one stand to the mail that has been collected.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Answers {
-    Complete,
-    /// They may have filed mail that has since been collected, and that no walk will pass.
-    Incomplete,
-    /// They wait for a walk from the newest mail. One must do, or a busy office would never give a complete answer.
-    Recounting,
-}
-
 pub struct Catalog {
     pub index: Index,
     inbox: Walk,
-    has_read_inbox: bool,
-    /// The newest inbox order of the last complete answer. Collected mail is looked for from there down.
-    listed_up_to: u64,
-    answers: Answers,
+    /// The inbox orders of mail that has been collected, and is still in the index.
+    collected: Vec<u64>,
+    /// How many messages had left the inbox when `collected` was worked out.
+    departures: u64,
     sent: Walk,
     /// It leaves out the sent mail that this member has yet to fetch, and is built anew once that has come.
     lacks_history: bool,
@@ -117,9 +107,8 @@ impl Catalog {
         let names = office.roster().offices().map(|(id, entry)| (id, entry.name.clone())).collect();
         Ok(Self {
             index: Index::new()?,
-            has_read_inbox: inbox.is_empty(),
-            listed_up_to: 0,
-            answers: Answers::Complete,
+            collected: Vec::new(),
+            departures: 0,
             inbox: Walk::down_from(inbox.first().map(|row| row.message.order)),
             sent,
             lacks_history: lacking.is_some(),
@@ -163,43 +152,54 @@ impl Catalog {
         }
     }
 
-    /// Returns whether all mail is now in the index.
+    /// Returns whether the index now has all mail, and none that was collected before the call.
     pub fn catch_up(&mut self, office: &Handle, accepting: &BTreeSet<String>) -> Result<bool> {
         let start = Instant::now();
         if std::mem::replace(&mut self.round, office.reader().totals()?.commits + 1) != self.round {
             self.file_healed(office)?;
         }
         self.reread_damaged_letters(office);
+        self.find_collected(office)?;
         loop {
-            let has_new = self.file_new_arrivals(office)? | self.file_letters(office, accepting)?;
-            // After each batch of arrivals, since those not yet filed hide as many that have been collected.
-            if self.inbox.below.is_none() && self.holds_too_many(office)? {
-                self.inbox.below = Some(self.listed_up_to + 1);
-            }
+            let is_behind = self.forget_collected()? | self.file_new_arrivals(office)?;
+            let is_behind = is_behind | self.file_letters(office, accepting)? | self.file_older_arrivals(office)?;
             // A letter's messages must be known before any is taken for a program's.
             let may_read_sent = self.unread_letters.is_empty() && accepting.is_empty();
-            let has_new = has_new | (may_read_sent && self.file_sent(office)?);
-            let has_old = self.compare_inbox(office)? | self.check_unsettled(office)?;
-            let is_complete = self.has_read_inbox && !has_new;
-            if is_complete && self.answers == Answers::Incomplete && self.holds_too_many(office)? {
-                (self.inbox.below, self.has_read_inbox) = (Some(self.inbox.newest + 1), false);
-                self.answers = Answers::Recounting;
-            } else if !(has_new || has_old) || start.elapsed() > if is_complete { CHECKING_TURN } else { TURN } {
-                if is_complete {
-                    (self.listed_up_to, self.answers) = (self.inbox.newest, Answers::Complete);
-                } else if self.answers == Answers::Complete {
-                    self.answers = Answers::Incomplete;
-                }
-                return Ok(is_complete);
+            let is_behind = is_behind | (may_read_sent && self.file_sent(office)?);
+            let has_more = is_behind | self.check_unsettled(office)?;
+            if !has_more || start.elapsed() > if is_behind { TURN } else { CHECKING_TURN } {
+                return Ok(!is_behind);
             }
         }
     }
 
-    fn holds_too_many(&self, office: &Handle) -> Result<bool> {
-        Ok(self.index.count_received()? > office.reader().totals()?.header.inbox_entries())
+    /// It reads no row, so it gets through the whole inbox in one request.
+    fn find_collected(&mut self, office: &Handle) -> Result<()> {
+        let header = office.reader().totals()?.header;
+        let departures = header.received.wrapping_sub(header.inbox_messages);
+        if departures == self.departures {
+            return Ok(());
+        }
+        let (mut present, mut from) = (Vec::new(), Some(Default::default()));
+        while let Some(place) = from {
+            from = office.reader().inbox_orders(place, &mut present)?;
+        }
+        present.sort_unstable();
+        self.collected = self.index.received_orders()?;
+        self.collected.retain(|order| present.binary_search(order).is_err());
+        self.departures = departures;
+        Ok(())
     }
 
     /// This and the steps below do one batch, and return whether there may be more.
+    fn forget_collected(&mut self) -> Result<bool> {
+        let (transaction, rest) = (self.index.transaction()?, self.collected.len().saturating_sub(BATCH));
+        self.collected[rest..].iter().try_for_each(|order| self.index.forget_received(*order))?;
+        transaction.commit()?;
+        self.collected.truncate(rest);
+        Ok(rest > 0)
+    }
+
     fn file_new_arrivals(&mut self, office: &Handle) -> Result<bool> {
         let filter = InboxFilter { after: Some(self.inbox.newest), ..Default::default() };
         let mut rows = office.reader().list_inbox(filter, BATCH)?;
@@ -211,21 +211,17 @@ impl Catalog {
         Ok(has_more)
     }
 
-    /// Files what the index lacks, and forgets what has been collected.
-    fn compare_inbox(&mut self, office: &Handle) -> Result<bool> {
+    fn file_older_arrivals(&mut self, office: &Handle) -> Result<bool> {
         let Some(below) = self.inbox.below else { return Ok(false) };
         let filter = InboxFilter { after: Some(below), newest_first: true, ..Default::default() };
         let mut rows = office.reader().list_inbox(filter, BATCH)?;
         let mut next = rows.get(BATCH - 1).map(|row| row.message.order);
-        let mut gone = BTreeSet::from_iter(self.index.received_between(next.unwrap_or(0), below - 1)?);
-        rows.retain(|row| !gone.remove(&row.message.order));
         if one_batch(&rows) < rows.len() {
             rows.truncate(one_batch(&rows));
             next = rows.last().map(|row| row.message.order);
         }
         self.file_received(office, rows)?;
-        gone.into_iter().try_for_each(|order| self.index.forget_received(order))?;
-        (self.inbox.below, self.has_read_inbox) = (next, self.has_read_inbox || next.is_none());
+        self.inbox.below = next;
         Ok(next.is_some())
     }
 

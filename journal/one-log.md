@@ -1,6 +1,6 @@
 # One log under SQLite
 
-**Decision.** The record of truth is a redo log of our own, the file `redo`, for lone offices and members alike. It holds the pages that commits write. Each flush fills whole blocks, has its own parity and takes one sync.
+**Decision.** The record of truth is a redo log of our own, the file `redo`, for lone offices and members alike. It holds what commits change in pages. Each flush fills whole blocks, has its own parity and takes one sync.
 SQLite's WAL is derived from it: nothing syncs that file while an office runs, and each start rebuilds it. **It is a log of pages, not of commands, and the two commit loops are not merged.** The reason is below.
 
 ## The problem
@@ -18,18 +18,32 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | A log of commands, replayed on the last checkpoint | The first plan. A checkpoint writes `store.db` in place, so a crash in it leaves pages of two moments, on which no command can be replayed. Only the WAL mends that, so the WAL would still need every guard, or a copy of its pages. PostgreSQL's full-page writes and InnoDB's doublewrite buffer exist for this. A lone office's commits also read the free disk, two clocks and the allocator of `bodies`, and pruning, packing and documents are not commands. |
 | A log of the SQL statements, whose rows are sealed already | Deterministic, and small. It has the same need of a whole database beneath it. |
 | Pad members' commits, and put the frames in `commits` | Fixes two losses, and keeps every guard. The count would share a file with what it counts. |
-| A log of each page's changed bytes, after a whole image at its first touch in a generation | Not built. It is the next step for bytes, and needs no determinism. See below. |
+| A log of each page's changed bytes, after a whole image at its first touch in a generation | Built later, on the row below. It needs no determinism. See [bytes written](bytes-written.md). |
 | **A log of pages** | Chosen. It replays on any state of a checkpoint, any number of times, and knows nothing of commands. A log of commands needs it underneath in any case, as members show: they now have both. |
 
 ## The design
 
 - A **generation** is one life of the WAL, from its header to the checkpoint after which SQLite starts it afresh. The redo log is overwritten from its start for each.
-- A **block** is 4,096 bytes: a piece of the WAL and its offset there, the generation, the flush, the database's key and a checksum. A flush is groups of up to 32 blocks, each followed by their XOR. No flush shares a block with another.
-- A flush reads its frames back from the WAL, and checks each against the checksum taken as it was written. A lone store flushes where SQLite asks for a sync, so before any reader sees the commit. A member's syncer flushes twice a second. No checkpoint copies a frame that is not flushed, and the parity takes in none.
+- A **block** is 4,096 bytes: a piece of a group, its first frame's place in the WAL, the generation, the flush, the database's key and a checksum. A flush is groups of up to 32 blocks, each followed by their XOR. No flush shares a block with another.
+- A group has a **change** for each frame: its header, its checksum, and the 16-byte words that differ from the page's last frame in this generation, or from zeros. Changes are made as the WAL is written, and wait in memory, so a flush reads nothing.
+- A lone store flushes where SQLite asks for a sync, so before any reader sees the commit. A member's syncer flushes twice a second. No checkpoint copies a frame that is not flushed, and the parity takes in none.
+- A frame that the WAL fails to give is replayed from `redo` and memory, and handed to SQLite. The WAL is then written again in whole blocks, which depend on no read of it.
 - Room in `redo` is taken before a frame goes to the WAL, so a flush needs none.
 - `commits` is synced after the flush, as before. It now also says where the flush ended.
 - `versions` is synced once in a generation, in place of SQLite's sync of the WAL's header. If it does not know the present generation, a start reads the whole database and holds it against the parity's hash of all pages' versions. That is evidence only if `commits` says that the parity was up to date, and no checkpoint has passed it since.
-- **A start** takes the latest generation that `redo` or `commits` knows, and lays its blocks over the WAL. What the WAL has beyond them stays if it is sound. If that falls short of the count, and `store.db` has the counted commit itself, the WAL is emptied. Then the WAL is synced, with those blocks written again that a read past the cache shows the disk to lack, and `redo` is written again as a new generation. So nothing is acted on that only the kernel's cache has, and no room is needed.
+- **A start** takes the latest generation that `redo` or `commits` knows, and lays its blocks over the WAL. What the WAL has beyond them stays if it is sound. If that falls short of the count, and `store.db` has the counted commit itself, the WAL is emptied. Then the WAL is synced, and the start **appends** to `redo` a copy of each frame that may not be durable there: from the first that is uncounted, missing, or in a group that lacks a block. So nothing is acted on that only the kernel's cache has, and no block that holds a commit is written over. A copy voids no earlier group, so a torn one costs nothing.
+
+### Why a start appends
+
+After a failed sync Linux keeps blocks that the disk lacks, so a start cannot believe what it reads. It used to write both files again, each while the other stood in.
+
+| option | verdict |
+| --- | --- |
+| Write again only the WAL's blocks that a direct read shows the disk to lack | The former design. Without direct reads it wrote them all, and two cut starts tore both files. |
+| Write again only the WAL's blocks that `redo` has | `redo` may have them in the cache alone. A failed sync in one start and a cut in the next tear both. |
+| A whole new generation, in turn at two places of `redo` | The next start cannot tell whether the newer place is durable, so it may not reuse the older. |
+| Keep the WAL in memory, with no file | It removes most code, but after a kill either file must do, and a reader that holds a checkpoint back would take memory without bound. |
+| **Append what the count does not vouch for** | Chosen. `commits` is written only after a flush has succeeded. An ordinary start writes nothing. Groups of a later start than the count's are not vouched for. |
 
 ## What each fault leaves
 
@@ -45,21 +59,27 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | Torn checkpoint | Nothing: every page that it writes is in `redo`. | The same |
 | Torn slot of `commits` | Nothing: the other slot stays. | The same |
 | Torn `versions`, or that file lost | Nothing. The start reads all of the database. | The same |
-| Power cut during a start | Nothing: one of the two files is whole and synced while the other is written. On a file system with no reads past the cache, two cut starts in a row can tear both. | The same |
+| Power cut during a start | Nothing, however often: it writes only where a file lacks something, and beyond the end of `redo`. | The same |
+| Failed sync or kill during a start | Nothing: the next start copies the same frames again, further on. | The same |
+| No room for a start's copy | `redo` keeps 64 KiB spare for it. Beyond that the WAL's uncounted frames are written again and synced, and the first flush that has room makes up for it. | Its unflushed frames have their room already. |
 | One bad or dropped block in each group of `redo` | Nothing, by its parity | The same |
-| More in a group, after a kill | Nothing: the WAL has them. | The same |
+| More in a group, after a kill | Nothing: the WAL has them, and the bases of later changes. A bad block of the WAL in that group's frames, or in such a base, is then as after a power cut. | The same |
 | More in a group, after a power cut | Nothing if the checkpoint was done. Otherwise it is behind `commits`, refuses, and `repair --lose-mail` goes back to before that flush. | It copies another's. |
-| Any bad blocks of the WAL, running or stopped | Nothing, from `redo`. One in a frame that awaits its flush fails that commit. | The same at a start. While it runs it copies another's, as for a bad page. |
+| Any bad blocks or failing reads of the WAL, running or stopped | Nothing, from `redo`. | The same at a start. While it runs it copies another's, as for a bad page. |
 | Bad pages of `store.db` | As before: any two, or eight in a row | As before |
 | Dropped writes of `store.db`, or an old copy | Seen by `versions`, or else by the parity's hash. Mended as bad pages if they are few and known, and else refused. | Seen, and it copies another's. |
-| Failed sync of `redo` | The commit is in doubt. The next flush writes the same blocks again, and none that was confirmed. | It restarts, and the start writes both files again. |
-| Failed read of the WAL in a flush | The commit is in doubt, and is tried again. | The flush waits for the next turn. |
+| Failed sync of `redo` | The commit is in doubt. The next flush writes the same blocks again, and none that was confirmed. | It restarts, and the start copies all that was not counted. |
 | Failed sync of `store.db` | As before: the next checkpoint copies all again. | It restarts. |
 | Full disk | The commit is refused before it is whole in the WAL. A start needs no room, but to rebuild a WAL, for which it gives up `ballast`. If that is not enough, it says that it lacks room. | The same |
-| WAL or `redo` deleted, emptied or old, after a kill | Nothing: either alone will do. | The same |
+| WAL or `redo` deleted, emptied or old, after a kill | Nothing: either alone will do. With `redo` deleted it goes on as after a restore. | The same |
 | `redo` lost and a power cut, or both lost | Nothing if the checkpoint was done. Otherwise the only copy is gone: it refuses, and says so. | It copies another's. |
+| `redo` lost, a power cut, and `commits` old | The commits since the last checkpoint are gone, and it goes on as after a restore, and says so. See below. | The group's log has them. |
 | `commits` lost | As before: it goes on as after a restore. | As before |
 | `redo` of another database | Ignored, by its key | The same |
+
+**A cut, with `redo` gone and `commits` old,** leaves the files of an office that lost power and `redo` just before those commits. The WAL is not synced. `bodies` and `versions` are written ahead of a flush, so they are ahead in that innocent history too. `parity` and `store.db` move only at a checkpoint, and if one has come the start sees it.
+So no start can tell, and a third synced file would only move the case to one fault more. The first answer was to put it beyond the fault model. A second reader (a model) refuted that: the innocent office must start unaided, but need not start unmarked.
+A store whose `redo` is gone is now checked against its count, and then deletes that, so it goes on as one does that has lost `commits`. The price is a restore's marks where nothing was lost. A `redo` that is put back along with `commits`, or to when it was empty, is a snapshot of the disk, which only the relays can show.
 
 ## Secrecy, erasure and replay
 
@@ -74,7 +94,7 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 | --- | --- | --- |
 | The totals are among the first pages that a checkpoint copies, so they do not show that it ended. | True. With no WAL left, a start holds all pages against the parity's hash. If the parity is lost as well as both logs, a cut checkpoint can pass unseen, as in 0.7. | `a_checkpoint_that_was_cut_off…` |
 | The XOR of three blocks passes a CRC, so mixed attempts could make up a block. | Only sound blocks of one generation and attempt are summed. What they give must still pass SQLite's checksum and the page's. | `blocks_of_two_attempts…`, in `blocks.rs` |
-| A refused commit could come back from the rest of a longer flush. | A later group voids all that earlier ones have from its offset on. A commit is called refused only once another is flushed over it, or both files are cut and synced. | `nothing_comes_back…`, `refused_send_stays.py` |
+| A refused commit could come back from the rest of a longer flush. | A later group, unless it is a start's copy, voids all that earlier ones have from its first frame on. A commit is called refused only once another is flushed over it, or both files are cut and synced. | `nothing_comes_back…`, `refused_send_stays.py` |
 | A generation's number can repeat. | It has the WAL's random salt too, and a start goes above every number that the file has. | |
 | If `commits` is old or failing, part of a generation could be laid over a newer database. | True of the first design. The parity now takes in only flushed frames, so a WAL that is behind it is refused. That rests on `parity`: with that lost too, only `versions` can tell. | `old_logs_and_an_old_count…` |
 | A new database must not meet its predecessor's log. | `redo` is shredded when the replacement takes effect, and its blocks have the database's key. | `the_redo_log_of_another_database…` |
@@ -84,7 +104,7 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 
 | find | cause and fix | test |
 | --- | --- | --- |
-| Two power cuts, each in a start, lost confirmed commits. | The first left `redo` half written, and the second start wrote the WAL over itself. 0.7 had a test against that, which had been deleted. A start now writes only the blocks that the disk lacks. | `two_cut_starts_tear_both_logs.py` |
+| Two power cuts, each in a start, lost confirmed commits. | The first left `redo` half written, and the second start wrote the WAL over itself. 0.7 had a test against that, which had been deleted. A start now only appends. | `two_cut_starts_tear_both_logs.py` |
 | Read errors that passed made an office spoil its own WAL. | One `EIO` counted as a bad sector, and the rest of that block was zeroed. A read now has 20 tries. The tester had seen this in the code and wrongly judged that it would heal; a run with random faults showed it. | `some_reads_fail.py` |
 | After a kill, with `redo` gone and `commits` two generations old, a start emptied a sound WAL and said nothing. 0.7 bore an old `commits`. | Only the very next generation counted as later. Up to 4,096 now do. Any number would be wrong, since SQLite draws a new count for an empty WAL. | `a_wal_that_is_later…` |
 | A killed store of 0.7 with a lost or bad WAL was steered to `repair --lose-mail`, which gave up 3 of 3 messages that 0.7 would have kept. | The refusal names 0.7. | `repair_gives_up_what_07_would_mend.py` |
@@ -115,13 +135,10 @@ Reads failed in bursts, from a chosen read on, in all files or in some. All of t
 | find | cause | test |
 | --- | --- | --- |
 | A start that could read neither `redo` nor `commits` served without its last commits, and wrote over them. Or it began its generations at 0, and the next power cut lost mail; one outage of the whole disk was enough for that. 13 of 333 starts, and 0 of about 345 since. | Twenty tries take no time, so an outage passed for bad sectors, and an unreadable count for 0. A try now counts only if the disk answers elsewhere. | `start_in_an_outage_loses_mail.py` |
-| Bursts that began within a mend still zeroed a sound WAL, and the store read as damaged. 18 of 20 runs, with no loss. Since the fix, 0 of 6 with all files failing. | The same. Bursts in the WAL alone still do it (4 of 4 runs, no loss), as they look like bad sectors. | None kept |
+| Bursts that began within a mend still zeroed a sound WAL, and the store read as damaged. 18 of 20 runs, with no loss. Since the fix, 0 of 6 with all files failing. | The same. Bursts in the WAL alone still did it, as they look like bad sectors. A mend now writes whole blocks and reads none, and hands SQLite the frame itself. | `reads_of_the_wal_fail_in_bursts.py` |
 | The `UNIQUE` failure, and then a `store.db` that fails its check for good. 0.7 is damaged so too. | SQLite's rollback reads the first page again. By its source, a bad page there ends the rollback, and leaves the other changed pages in the cache as if stored. Later commits then write some of them. A failed sync with a bad first page shows both effects. A rollback now empties the cache. | `rollback_meets_a_bad_page.py` |
 
-**A sector of the WAL that stays bad** is mended at once, also beside one that fails every other read. Two cases are left.
-
-- If the first block is unreadable and not cached, SQLite's write of the header fails, and sends are refused until a restart. So it is in 0.7.
-- A mend tries that sector 40 times or more, under the store's lock. At 0.5 s for a failed read the office stood for 25 s, and 0.7 for 3 s.
+**A sector of the WAL that stays bad** is mended at once, after two or three reads of it. It used to take 40, under the store's lock. Each write of the WAL is padded to the end of its block, so the kernel need not read that first, as it had to for SQLite's header.
 
 **A full disk after a power cut,** on ext4. The WAL is not synced, so a cut takes back what it has grown by since the kernel last wrote it, and frees that room.
 
@@ -146,7 +163,7 @@ Two offices on ext4, with 200 notes of 4,000 bytes one after another, each read 
 A commit has the same three syncs, and a generation has one of `versions` for one of the WAL's header. The second copy of each page costs no more bytes than the padding and the sums did: the WAL is overwritten in the cache, and seldom reaches the disk. An office that is mostly idle writes it back too, which was not measured. Nor were members, whose WAL now holds 32 MiB in place of 64, so that both files take the old room.
 [Later runs at full size](where-the-time-goes.md) showed no cost in the mission, but saturated members on a disk read 15 to 55% less.
 
-**Estimates, not built.** A commit is now about nine blocks of `redo` and one of `commits`. With changed bytes only, most would be two and one, as with a log of commands, and the first commit of a generation as now. That pays only with longer generations than nine commits. A block says nothing of what its bytes mean, so only `Flush::run` and `lay_over` would change.
+[Bytes written](bytes-written.md) has what changed words and longer generations have gained since.
 
 **What is weaker.** After a power cut, two bad blocks in one group cost the commits from there to the last, where 0.7's repair could keep those whose pages had later frames. And a program that opens `store.db` after a power cut, before the office has started, finds a WAL that may be old.
 

@@ -53,15 +53,6 @@ impl Error {
         if let Self::Damaged(_) = self { Self::Unavailable("a sound page of the database".into()) } else { self }
     }
 
-    /// For a flush that could not read what it is to write. Unlike a failed sync, that leaves nothing in doubt.
-    pub(crate) fn postponed(cause: io::Error) -> Self {
-        Self::Io(io::Error::new(io::ErrorKind::WouldBlock, cause))
-    }
-
-    pub fn is_postponed(&self) -> bool {
-        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::WouldBlock)
-    }
-
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged(_) | Self::Lost(_))
     }

@@ -74,7 +74,8 @@ def database_alone(path):
     """Opens a stopped node's `store.db`, which then has every page's only copy: its logs are copied in and emptied."""
     with contextlib.closing(sqlite3.connect(path)) as db:
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        path.with_name("redo").unlink(missing_ok=True)
+        if (redo := path.with_name("redo")).exists():
+            redo.write_bytes(b"")
         yield db
 
 

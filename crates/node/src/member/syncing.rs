@@ -22,7 +22,6 @@ impl Syncing {
             loop {
                 let is_last = stopped.recv_timeout(SYNC_EVERY) != Err(RecvTimeoutError::Timeout);
                 match sync(&mut syncer, &shared) {
-                    Err(error) if error.is_postponed() && !is_last => {}
                     Err(error) => return drop(store_thread.send(Work::Fail(error))),
                     Ok(()) if is_last => return,
                     Ok(()) => {}

@@ -7,7 +7,7 @@ use super::commit_count::Standing;
 use super::pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, Outcome, Page, VERSIONS_FILE, Written};
 use super::parity::{Image, Parity};
 use super::redo::Redo;
-use super::wal::{self, Wal};
+use super::wal::{self, FrameBytes, Wal};
 use crate::{Result, database};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -39,26 +39,27 @@ impl Mender {
     /// It must outlive the connection, since closing the database's file would end SQLite's locks.
     ///
     /// The last incarnation may have left a commit whose flush never came or failed, and this one is about to act on it.
-    /// So the WAL is made durable, and stands in while the redo log is written again.
+    /// So it flushes that again.
     pub fn register(dir: &Path, db: &Database) -> Result<Arc<Self>> {
         let (dir, checksum_key) = (dir.canonicalize()?, database::checksum_key(db)?);
         let wal = Wal::read(&dir, |_, _, _| true)?;
         if wal.committed().len() as u64 != db.log_frames()? {
-            return Err(io::Error::other(format!("{} has not read the same twice", database::LOG_FILE)).into());
+            return Err(wal::unsteady().into());
         }
-        wal.make_durable()?;
+        wal.file.sync_all()?;
         [super::redo::FILE, VERSIONS_FILE]
             .iter()
             .try_for_each(|name| database::open_private(&dir.join(name)).map(drop))?;
         database::sync_folder(&dir)?;
-        let redo = Redo::open(&dir, checksum_key, &wal)?;
+        let mut redo = Redo::open(&dir, checksum_key, &wal)?;
+        let flushed = redo.begin_flush(&wal).map_or(Ok(()), |flush| flush.run().map(|end| redo.end_flush(&flush, end)));
+        // An office must start on a full disk, or nobody could collect the mail that fills it. The next flush makes up for it.
+        wal::unless_full(flushed, || redo.let_wal_stand_in(&dir, &wal))?;
         let image = Image::open(&dir)?.knowing(Written::of(&dir, Some(checksum_key)));
         let parity = Parity::open(&dir, image, checksum_key, wal.commits());
         let (flushing, is_alone, mends_reads) = Default::default();
         let files = Mutex::new(Box::new(Files { wal, redo, parity }));
         let mender = Arc::new(Self { checksum_key, files, flushing, is_alone, mends_reads });
-        // An office must start on a full disk, or nobody could collect the mail that fills it. The next flush makes up for it.
-        mender.flush().or_else(|error| if error.is_lack_of_room() { Ok(()) } else { Err(error) })?;
         let mut menders = MENDERS.lock();
         menders.retain(|_, mender| mender.strong_count() > 0);
         menders.insert(dir, Arc::downgrade(&mender));
@@ -90,19 +91,22 @@ impl Mender {
     }
 
     /// `bytes` are the WAL's header, or whole frames. At its start, anything but a header empties it.
-    pub fn write_wal(&self, bytes: &[u8], offset: u64, write: impl FnOnce() -> Outcome) -> Outcome {
+    pub fn write_wal(&self, bytes: &[u8], offset: u64, write: impl FnOnce(&[u8]) -> Outcome) -> Outcome {
         let Files { wal, redo, parity } = &mut **self.files.lock();
         if offset == 0 {
             parity.end_generation(wal.commits());
             wal.begin_generation(bytes.try_into().unwrap_or_default());
             redo.begin_generation(wal);
-            return write();
+            return write(&wal::padded(bytes, offset));
         }
         let first = (offset - LOG_HEADER_BYTES) / FRAME_BYTES as u64;
         wal.forget_from(first);
         redo.make_room_for(first..first + (bytes.len() / FRAME_BYTES) as u64)
             .map_err(|error| Failure::of_write(&error))?;
-        write().inspect(|()| wal.add(bytes))
+        write(&wal::padded(bytes, offset))?;
+        wal.add(bytes);
+        (first..).zip(bytes.as_chunks().0).for_each(|(at, frame)| redo.add(at, frame));
+        Ok(())
     }
 
     /// If it succeeds, every commit from before the call is durable.
@@ -112,7 +116,7 @@ impl Mender {
             let Files { wal, redo, .. } = &mut **self.files.lock();
             redo.begin_flush(wal)
         };
-        flush.map_or(Ok(()), |flush| flush.run().map(|end| self.files.lock().redo.end_flush(&flush, end)))
+        Ok(flush.map_or(Ok(()), |flush| flush.run().map(|end| self.files.lock().redo.end_flush(&flush, end)))?)
     }
 
     /// SQLite rolls back a commit whose flush has failed.
@@ -158,17 +162,26 @@ impl Mender {
 
     /// For a connection that has failed to open. Says whether to try again.
     pub fn mend_first_page(dir: &Path) -> io::Result<bool> {
-        Self::of(&dir.canonicalize()?).map_or(Ok(false), |mender| mender.mend(mender.checksum_key, Some(1)))
+        Self::of(&dir.canonicalize()?).map_or(Ok(false), |mender| mender.mend(mender.checksum_key, 1))
     }
 
-    /// For a bad page of the database with that key, or of its WAL if it has no number. Says whether to read it again.
+    /// For a bad page of the database with that key. Says whether to read it again.
     /// An error leaves open whether it can be mended.
-    pub fn mend(&self, key: u32, number: Option<u32>) -> io::Result<bool> {
+    pub fn mend(&self, key: u32, number: u32) -> io::Result<bool> {
         if key != self.checksum_key || !self.mends_reads.load(Relaxed) {
             return Ok(false);
         }
         let Files { wal, redo, parity } = &mut **self.files.lock();
         redo.mend(wal)?;
-        number.map_or(Ok(()), |number| parity.mend_page(number)).map(|()| true)
+        parity.mend_page(number).map(|()| true)
+    }
+
+    /// The same for a frame of its WAL, which it gives, since the next read of that file may fail as well.
+    pub fn mend_frame(&self, key: u32, offset: u64) -> io::Result<Option<FrameBytes>> {
+        if key != self.checksum_key || !self.mends_reads.load(Relaxed) {
+            return Ok(None);
+        }
+        let Files { wal, redo, .. } = &**self.files.lock();
+        redo.frame(wal, (offset - LOG_HEADER_BYTES) / FRAME_BYTES as u64)
     }
 }

@@ -120,10 +120,10 @@ fn ends_a_commit(frame: &[u8; FRAME_BYTES]) -> bool {
     frame[4..8] != [0; 4]
 }
 
-fn write_log(dir: &Path, bytes: &[u8], offset: u64, write: impl FnOnce() -> Outcome) -> Outcome {
+fn write_log(dir: &Path, bytes: &[u8], offset: u64, write: impl FnOnce(&[u8]) -> Outcome) -> Outcome {
     match Mender::of(dir) {
         Some(mender) => mender.write_wal(bytes, offset, write),
-        None => write(),
+        None => write(bytes),
     }
 }
 
@@ -195,12 +195,18 @@ impl PageFile {
 
     fn read_mended(&mut self, key: u32, page: &mut [u8], offset: u64) -> Outcome {
         let Err(code) = self.read_page(key, page, offset) else { return Ok(()) };
-        let number = (!self.is_log).then(|| number_at(offset));
-        match Mender::of(&self.dir).map_or(Ok(false), |mender| mender.mend(key, number)) {
+        let Some(mender) = Mender::of(&self.dir) else { return Err(code) };
+        let mended = match self.is_log {
+            true => mender
+                .mend_frame(key, offset)
+                .map(|frame| frame.inspect(|frame| page.copy_from_slice(&frame[FRAME_HEADER_BYTES..])).is_some()),
+            false => mender.mend(key, number_at(offset)),
+        };
+        match mended {
             Ok(false) => Err(code),
             Ok(true) => {
                 Failure::take();
-                self.read_page(key, page, offset)
+                if self.is_log { Ok(()) } else { self.read_page(key, page, offset) }
             }
             Err(error) => {
                 Failure::note(&error, false);
@@ -246,7 +252,7 @@ impl PageFile {
             Some(_) if self.is_log && offset < LOG_HEADER_BYTES => {
                 self.has_new_commit = false;
                 self.written.note_new_log(&self.dir, bytes);
-                write_log(&self.dir, bytes, offset, || self.plain.write(bytes, offset))
+                write_log(&self.dir, bytes, offset, |bytes| self.plain.write(bytes, offset))
             }
             Some(key) if self.is_log => self.write_to_frame(key, bytes, offset),
             Some(_) if bytes.len() != PAGE_BYTES => Err(ffi::SQLITE_MISUSE),
@@ -296,7 +302,7 @@ impl PageFile {
         if !ends_a_commit(&self.frame) && frames.len() < FRAMES_IN_A_WRITE * FRAME_BYTES {
             return Ok(());
         }
-        let written = write_log(&self.dir, frames, *from, || self.plain.write(frames, *from));
+        let written = write_log(&self.dir, frames, *from, |bytes| self.plain.write(bytes, *from));
         frames.clear();
         self.has_new_commit = written.is_ok() && ends_a_commit(&self.frame);
         written
@@ -324,7 +330,7 @@ impl PageFile {
 
     fn truncate(&mut self, len: i64) -> Outcome {
         let truncate = || self.plain.truncate(len);
-        if self.is_log && len == 0 { write_log(&self.dir, &[], 0, truncate) } else { truncate() }
+        if self.is_log && len == 0 { write_log(&self.dir, &[], 0, |_| truncate()) } else { truncate() }
     }
 
     fn begin_checkpoint(&mut self) {

@@ -1,20 +1,23 @@
 //! The redo log, which is the record of every commit until a checkpoint has made it durable in the database.
 //!
-//! A flush copies the WAL's new commits here, in whole blocks with their parity, and takes one sync. `blocks` has that
-//! format, and `restore` rebuilds the WAL from it. See journal/one-log.md.
+//! A flush writes the `changes` of the WAL's new commits here, in whole `blocks` with their parity, and takes one sync.
+//! `replay` gives their frames back, and `restore` rebuilds the WAL at a start. See journal/one-log.md.
 
 mod blocks;
+mod changes;
+mod replay;
 mod restore;
 
-pub use restore::restore;
+pub use restore::{drop_count_if_gone, restore};
 
 use super::commit_count;
-use super::pages::{FRAME_BYTES, PAGE_BYTES};
+use super::pages::PAGE_BYTES;
 use super::parity::WITNESS_PAGE;
-use super::wal::{self, Commits, Frame, Header, Salt, Wal};
-use crate::content::bad_sectors;
-use crate::{Error, Result, database};
+use super::wal::{self, Commits, FrameBytes, Header, Salt, Wal};
+use crate::database;
 use blocks::{Generation, Group, Groups};
+use changes::{Bases, Change};
+use replay::{Overlay, Replay};
 use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
 use std::fs::File;
@@ -24,13 +27,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub const FILE: &str = "redo";
-const FRAMES_IN_A_GROUP: usize = 31;
-/// A flush that runs meanwhile may end a group early, which takes a part of a block and a parity.
-const SPARE_BYTES: u64 = 2 * PAGE_BYTES as u64;
-/// The file keeps this much, and twice the WAL's length. Small commits take three blocks for a frame.
+const MOST_GROUP_BYTES: usize = 32 * blocks::PAYLOAD_BYTES;
+const FEWEST_FRAMES_IN_A_GROUP: u64 = ((MOST_GROUP_BYTES - size_of::<Header>()) / changes::MOST_BYTES) as u64;
+/// For a start's copy of the last flush, and for a flush that runs meanwhile and ends a group early.
+const SPARE_BYTES: u64 = 16 * PAGE_BYTES as u64;
+/// The file keeps this much, and twice the WAL's length. Small commits take two blocks for a frame.
 const KEPT_BYTES: u64 = 256 << 10;
-/// A frame that fails so many in a row is on a bad sector.
-const READS_OF_A_FRAME: usize = 20;
 
 /// Where a flush has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +65,11 @@ pub struct Redo {
     /// So many frames of this generation are durable, in so many bytes.
     frames: u64,
     end: u64,
+    /// Those of the frames after them.
+    unflushed: Vec<Change>,
+    bases: Bases,
+    /// So many frames were there at the start.
+    inherited: u64,
     /// Of the last flush, which may be of an earlier generation.
     pub position: Option<Position>,
     /// Until another flush has taken its place.
@@ -71,43 +78,79 @@ pub struct Redo {
 
 /// It needs no lock while it runs, but only one may exist at a time.
 pub struct Flush {
-    wal: Arc<File>,
     redo: Arc<File>,
     header: Header,
-    frames: Vec<Frame>,
+    changes: Vec<Change>,
     first_frame: u64,
     first_group: u32,
+    inherited: u64,
     start: u64,
     position: Position,
 }
 
 impl Redo {
-    /// Begins a generation with none of the WAL in it, so the WAL must be durable.
+    /// Goes on after all that the file has of this WAL, so a start never writes over what may be the only durable copy.
+    ///
+    /// After a failed sync Linux keeps blocks that the disk lacks. So only frames that were counted pass for durable, and the
+    /// first flush copies the rest. It also copies from the first that could not bear another bad block.
     pub fn open(dir: &Path, checksum_key: u32, wal: &Wal) -> io::Result<Self> {
         let file = Arc::new(database::open_private(&dir.join(FILE))?);
-        let known = [Groups::latest(&file)?.generation(), commit_count::position(dir).map(|it| it.generation)];
+        let (groups, counted) = (Groups::latest(&file)?, commit_count::position(dir));
+        let known = [groups.generation(), counted.map(|it| it.generation)];
         let number = known.into_iter().flatten().map(|generation| generation.number + 1).max().unwrap_or(0);
         let generation = Generation { number, salt: wal.salt(), checksum_key };
-        // What is left of the last generation has holes, or the WAL would have its commits.
-        if wal.committed().is_empty() && known[0].is_some() {
+        let (committed, mut frames, mut end) = (wal.committed(), 0, 0);
+        if committed.is_empty() && known[0].is_some() {
+            // What is left of the last generation has holes, or the WAL would have its commits.
             wal::unless_full(wal::zero_from(&file, 0), || file.set_len(0).and_then(|()| file.sync_all()))?;
+        } else if known[0].is_some_and(|logged| logged.is_same_life(generation)) {
+            let counted = counted.filter(|it| it.generation.is_same_life(generation));
+            let counted_frames = counted.map_or(0, |it| it.frames).min(committed.len() as u64);
+            Replay::new(&wal.file).groups(&groups, counted_frames, |frame| {
+                let is_durable = frame.protected_in.zip(counted).is_some_and(|(it, counted)| it <= counted.generation);
+                let is_next = frame.at == frames && is_durable && committed[frames as usize].is(frame.bytes);
+                frames += u64::from(is_next);
+                Ok(())
+            })?;
+            end = groups.end();
+            // Someone may have just put the file there.
+            file.sync_all()?;
         }
-        Ok(Self {
+        let mut redo = Self {
             len: file.metadata()?.len(),
             file,
             generation,
             next_group: 0,
-            frames: 0,
-            end: 0,
+            frames,
+            end,
+            unflushed: Vec::new(),
+            bases: Bases::default(),
+            inherited: committed.len() as u64,
             position: None,
             may_have_failed_commit: false,
-        })
+        };
+        for at in frames..redo.inherited {
+            redo.add(at, &wal.read_frame(at)?.ok_or_else(wal::unsteady)?);
+        }
+        redo.position = (frames > 0 && redo.unflushed.is_empty()).then(|| redo.position_after(wal));
+        Ok(redo)
+    }
+
+    /// For a start that has no room for its flush. The WAL then has the only durable copy of what that would have written.
+    pub fn let_wal_stand_in(&self, dir: &Path, wal: &Wal) -> io::Result<()> {
+        let counted = |it: Position| if it.generation.is_same_life(self.generation) { it.frames } else { 0 };
+        // Only writing them again gets them to the disk after a failed sync. A power cut could tear those that were confirmed.
+        for at in commit_count::position(dir).map_or(self.inherited, counted)..self.inherited {
+            let bytes = wal.read_frame(at)?.ok_or_else(wal::unsteady)?;
+            wal::unless_full(wal.file.write_all_at(&bytes, wal::offset_of(at)), || Ok(()))?;
+        }
+        wal.file.sync_all()
     }
 
     /// The database has all of the last one. If SQLite has emptied the WAL, this file is emptied too.
     pub fn begin_generation(&mut self, wal: &Wal) {
         self.generation = Generation { number: self.generation.number + 1, salt: wal.salt(), ..self.generation };
-        (self.next_group, self.frames, self.end) = (0, 0, 0);
+        (self.next_group, self.frames, self.end, self.inherited, self.unflushed, self.bases) = Default::default();
         let kept = match wal.header == Header::default() {
             true => 0,
             false => wal
@@ -122,13 +165,18 @@ impl Redo {
 
     /// Call before the WAL takes these frames. A flush then needs no room, and overwrites, which syncs faster.
     pub fn make_room_for(&mut self, frames: std::ops::Range<u64>) -> io::Result<()> {
-        self.frames = self.frames.min(frames.start);
+        if frames.start < self.frames + self.unflushed.len() as u64 {
+            // SQLite writes a commit over the frames of one that has failed.
+            self.unflushed.truncate(frames.start.saturating_sub(self.frames) as usize);
+            (self.frames, self.bases) = (self.frames.min(frames.start), Bases::default());
+        }
         let unflushed = frames.end - self.frames;
         let groups = [
-            (unflushed / FRAMES_IN_A_GROUP as u64, FRAMES_IN_A_GROUP as u64),
-            (1, unflushed % FRAMES_IN_A_GROUP as u64),
+            (unflushed / FEWEST_FRAMES_IN_A_GROUP, FEWEST_FRAMES_IN_A_GROUP),
+            (1, unflushed % FEWEST_FRAMES_IN_A_GROUP),
         ];
-        let bytes = groups.map(|(groups, frames)| groups * blocks::bytes_for(wal::offset_of(frames)));
+        let most_len = |frames| size_of::<Header>() as u64 + frames * changes::MOST_BYTES as u64;
+        let bytes = groups.map(|(groups, frames)| groups * blocks::bytes_for(most_len(frames)));
         let needed = self.end + bytes[0] + bytes[1] + SPARE_BYTES;
         if needed > self.len {
             self.file.write_all_at(&vec![0; (needed - self.len) as usize], self.len)?;
@@ -137,63 +185,81 @@ impl Redo {
         Ok(())
     }
 
+    /// Call once the WAL has it.
+    pub fn add(&mut self, at: u64, frame: &FrameBytes) {
+        assert_eq!(at, self.frames + self.unflushed.len() as u64, "SQLite leaves no gap in its WAL");
+        self.unflushed.push(self.bases.encode(at, frame));
+    }
+
     pub fn flushed<'a>(&self, wal: &'a Wal) -> Commits<'a> {
         Commits { salt: wal.salt(), frames: &wal.committed()[..self.frames as usize] }
     }
 
     /// `None` if all commits are durable.
     pub fn begin_flush(&mut self, wal: &Wal) -> Option<Flush> {
-        let (committed, first_group) = (wal.committed(), self.next_group);
-        let frames = committed.get(self.frames as usize..).filter(|frames| !frames.is_empty())?.to_vec();
-        self.next_group += frames.len().div_ceil(FRAMES_IN_A_GROUP) as u32;
-        let witness = committed.iter().rfind(|frame| frame.number == WITNESS_PAGE).map(|frame| frame.page_checksum);
-        Some(Flush {
-            wal: wal.file.clone(),
+        let (count, first_group) = (wal.committed().len().saturating_sub(self.frames as usize), self.next_group);
+        self.next_group += count as u32;
+        (count > 0).then(|| Flush {
             redo: self.file.clone(),
             header: wal.header,
-            frames,
+            changes: self.unflushed[..count].to_vec(),
             first_frame: self.frames,
             first_group,
+            inherited: self.inherited,
             start: self.end,
-            position: Position { generation: self.generation, frames: committed.len() as u64, witness },
+            position: self.position_after(wal),
         })
+    }
+
+    fn position_after(&self, wal: &Wal) -> Position {
+        let witness = wal.committed().iter().rfind(|frame| frame.number == WITNESS_PAGE);
+        let frames = wal.committed().len() as u64;
+        Position { generation: self.generation, frames, witness: witness.map(|frame| frame.page_checksum) }
     }
 
     /// After a failure the next flush writes the same blocks, which hold nothing that was confirmed.
     pub fn end_flush(&mut self, flush: &Flush, end: u64) {
         assert!(flush.position.generation == self.generation, "SQLite starts its WAL afresh only once all is flushed");
-        (self.frames, self.end, self.position) = (flush.position.frames, end, Some(flush.position));
+        // A commit may have been given up meanwhile.
+        let standing = self.unflushed.iter().zip(&flush.changes).take_while(|(is, was)| Arc::ptr_eq(is, was)).count();
+        self.frames += self.unflushed.drain(..standing).len() as u64;
+        (self.end, self.position) = (end, Some(flush.position));
         (self.len, self.may_have_failed_commit) = (self.len.max(end), false);
     }
 
-    /// Writes the bad blocks of the WAL anew, as far as they have been flushed.
+    /// Writes the bad blocks of the WAL anew, if it has any.
     pub fn mend(&self, wal: &Wal) -> io::Result<()> {
-        if !self.needs_mending(wal)? {
-            return Ok(());
-        }
-        let groups = Groups::latest(&self.file)?;
-        if groups.generation() == Some(self.generation) && self.frames > 0 {
-            let blocks = groups.lay_over(&wal.file, wal::offset_of(self.frames))?;
-            if blocks > 0 {
-                tracing::error!(
-                    blocks,
-                    "a bad block of the database's log has been mended, with no loss: check the disk"
-                );
-            }
-        }
-        Ok(())
+        let is_sound = (0..wal.frames().len() as u64).all(|at| matches!(wal.read_frame(at), Ok(Some(_))));
+        if is_sound { Ok(()) } else { self.lay_over(wal, |_, _| ()) }
     }
 
-    /// A mend takes each failed read for a bad sector, and would spoil the WAL. So it waits while errors come and go.
-    fn needs_mending(&self, wal: &Wal) -> io::Result<bool> {
-        let (mut is_bad, mut has_passing_errors, mut bytes) = (false, false, [0; FRAME_BYTES]);
-        for (frame, at) in self.flushed(wal).frames.iter().zip(0..) {
-            let read = |_| wal.file.read_exact_at(&mut bytes, wal::offset_of(at)).is_ok();
-            let failures = (0..READS_OF_A_FRAME).position(read);
-            has_passing_errors |= failures > Some(0);
-            is_bad |= failures.is_none() || !frame.is(&bytes);
+    /// For one that the WAL has failed to give. It needs no read or write of that file to succeed.
+    pub fn frame(&self, wal: &Wal, wanted: u64) -> io::Result<Option<FrameBytes>> {
+        let mut found = None;
+        let mended = self.lay_over(wal, |at, bytes| found = if at == wanted { Some(*bytes) } else { found });
+        if found.is_some() { Ok(found) } else { mended.map(|()| None) }
+    }
+
+    fn lay_over(&self, wal: &Wal, mut visit: impl FnMut(u64, &FrameBytes)) -> io::Result<()> {
+        let (mut replay, mut overlay, mut written) = (Replay::new(&wal.file), Overlay::new(&wal.file), Ok(()));
+        let mut lay = |at: u64, bytes: &FrameBytes| {
+            if wal.frames().get(at as usize).is_some_and(|frame| frame.is(bytes)) {
+                visit(at, bytes);
+                written = std::mem::replace(&mut written, Ok(())).and_then(|()| overlay.add(&wal.header, at, bytes));
+            }
+        };
+        replay.groups(&Groups::latest(&self.file)?, self.frames, |frame| {
+            lay(frame.at, frame.bytes);
+            Ok(())
+        })?;
+        for (change, at) in self.unflushed.iter().zip(self.frames..) {
+            replay.frame(at, &mut &change[..]).inspect(|bytes| lay(at, bytes));
         }
-        if is_bad && has_passing_errors { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(is_bad) }
+        let blocks = written.and_then(|()| overlay.finish(wal::offset_of(wal.frames().len() as u64)))?;
+        if blocks > 0 {
+            tracing::error!(blocks, "a bad block of the database's log has been mended, with no loss: check the disk");
+        }
+        Ok(())
     }
 
     /// Beyond the last flush, the file has the pages of earlier generations.
@@ -211,35 +277,22 @@ impl Redo {
 
 impl Flush {
     /// Gives the offset at which it ends.
-    pub fn run(&self) -> Result<u64> {
-        let mut end = self.start;
-        let firsts = (self.first_frame..).step_by(FRAMES_IN_A_GROUP);
-        for ((frames, first), number) in self.frames.chunks(FRAMES_IN_A_GROUP).zip(firsts).zip(self.first_group..) {
-            let header = if first == 0 { &self.header[..] } else { &[] };
-            let mut bytes = vec![0; header.len() + frames.len() * FRAME_BYTES];
-            let (of_header, of_frames) = bytes.split_at_mut(header.len());
-            of_header.copy_from_slice(header);
-            self.read_back(of_frames, wal::offset_of(first))?;
-            if !frames.iter().zip(of_frames.as_chunks().0).all(|(frame, bytes)| frame.is(bytes)) {
-                return Err(Error::damaged(format!("{} does not read as it was just written", database::LOG_FILE)));
+    pub fn run(&self) -> io::Result<u64> {
+        let (mut end, mut changes) = (self.start, self.changes.iter().zip(self.first_frame..).peekable());
+        for number in self.first_group.. {
+            let Some(&(_, first)) = changes.peek() else { break };
+            let (mut bytes, is_copy) = (self.header.to_vec(), first < self.inherited);
+            while let Some((change, _)) = changes
+                .next_if(|(it, at)| bytes.len() + it.len() <= MOST_GROUP_BYTES && (*at < self.inherited) == is_copy)
+            {
+                bytes.extend_from_slice(change);
             }
-            let offset = wal::offset_of(first) - header.len() as u64;
-            let blocks =
-                Group { generation: self.position.generation, number, offset, len: bytes.len() as u32 }.encode(&bytes);
+            let (generation, len) = (self.position.generation, bytes.len() as u32);
+            let blocks = Group { generation, number, first: first as u32, len, is_copy }.encode(&bytes);
             self.redo.write_all_at(&blocks, end)?;
             end += blocks.len() as u64;
         }
         self.redo.sync_data().or_else(|error| if is_planted(Bug::FailedSyncIgnored) { Ok(()) } else { Err(error) })?;
         Ok(end)
-    }
-
-    fn read_back(&self, frames: &mut [u8], offset: u64) -> Result<()> {
-        let place = ((u128::from(self.position.checksum_key()) << 1 | 1).to_le_bytes(), offset);
-        match self.wal.read_exact_at(frames, offset) {
-            Ok(()) => bad_sectors::note_read(place),
-            Err(_) if bad_sectors::note_failure(place, &self.wal) => return Err(Error::checksum(database::LOG_FILE)),
-            Err(error) => return Err(Error::postponed(error)),
-        }
-        Ok(())
     }
 }

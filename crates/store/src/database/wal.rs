@@ -1,6 +1,6 @@
 //! SQLite's WAL, as a running store knows it. It is derived from the [redo log](super::redo), and only a start syncs it.
 
-use super::pages::{FRAME_BYTES, FRAME_HEADER_BYTES, LOG_HEADER_BYTES, PAGE_BYTES, Page, number_in, stored_checksum};
+use super::pages::{FRAME_BYTES, FRAME_HEADER_BYTES, LOG_HEADER_BYTES, PAGE_BYTES, number_in, stored_checksum};
 use crate::content::bad_sectors;
 use crate::database;
 use crate::error::{is_bad_sector, is_lack_of_room};
@@ -24,6 +24,7 @@ const MOST_READS: u32 = 20;
 const READS_WITHIN: Duration = Duration::from_secs(5);
 
 pub type Header = [u8; LOG_HEADER_BYTES as usize];
+pub type FrameBytes = [u8; FRAME_BYTES];
 /// SQLite draws one for each generation of the WAL.
 pub type Salt = [u8; 8];
 
@@ -115,25 +116,27 @@ impl Wal {
         self.frames.extend(frames.as_chunks().0.iter().map(Frame::of));
     }
 
-    /// After a failed write Linux keeps the pages but takes them for written, so only writing them again gets them to the disk.
-    /// It spares those that the disk has: after a start that was cut off they are the only copy, which a power cut could tear.
-    pub fn make_durable(&self) -> io::Result<()> {
-        self.file.sync_all()?;
-        let (len, disk) = (self.file.metadata()?.len(), bad_sectors::past_the_cache(&self.file));
-        let end = offset_of(self.committed().len() as u64).next_multiple_of(PAGE_BYTES as u64).min(len);
-        let (mut cached, mut stored) = (vec![0; PAGE_BYTES], bad_sectors::AlignedBlock::default());
-        for offset in (0..end).step_by(PAGE_BYTES) {
-            cached.truncate((end - offset) as usize);
-            self.file.read_exact_at(&mut cached, offset)?;
-            let write = || self.file.write_all_at(&cached, offset);
-            match disk.as_ref().map(|disk| disk.read_at(&mut stored.0, offset)) {
-                Some(Ok(bytes)) if stored.0[..bytes] == cached => {}
-                Some(_) => write()?,
-                None => unless_full(write(), || Ok(()))?,
-            }
-        }
-        self.file.sync_all()
+    /// With those of a commit that is still being written.
+    pub fn frames(&self) -> &[Frame] {
+        &self.frames
     }
+
+    /// `None` unless it reads as it was written.
+    pub fn read_frame(&self, at: u64) -> io::Result<Option<FrameBytes>> {
+        let mut bytes = [0; _];
+        self.file.read_exact_at(&mut bytes, offset_of(at))?;
+        Ok(self.frames[at as usize].is(&bytes).then_some(bytes))
+    }
+}
+
+/// The kernel would have to read a block that is written in part, and so could never replace an unreadable one.
+pub fn padded(bytes: &[u8], offset: u64) -> Vec<u8> {
+    let end = offset + bytes.len() as u64;
+    [bytes, &[0; PAGE_BYTES][..(end.next_multiple_of(PAGE_BYTES as u64) - end) as usize]].concat()
+}
+
+pub fn unsteady() -> io::Error {
+    io::Error::other(format!("{} has not read the same twice", database::LOG_FILE))
 }
 
 /// An office must start on a full disk, and some file systems need room even to overwrite.
@@ -181,17 +184,21 @@ pub fn read_or_zeros<const LEN: usize>(file: &File, offset: u64) -> io::Result<O
 }
 
 /// Gives the file these bytes at that offset, and says how many blocks that changed. Each is written in one piece, as an
-/// unreadable one must be.
+/// unreadable one must be. Only a part of a block depends on a read.
 pub fn overlay(file: &File, mut offset: u64, mut bytes: &[u8]) -> io::Result<usize> {
     let mut changed = 0;
     while !bytes.is_empty() {
         let within = (offset % PAGE_BYTES as u64) as usize;
         let (start, (part, rest)) = (offset - within as u64, bytes.split_at(bytes.len().min(PAGE_BYTES - within)));
-        let found: Option<Page> = read_or_zeros(file, start)?;
+        let mut block = [0; PAGE_BYTES];
+        let found = match part.len() {
+            PAGE_BYTES => file.read_exact_at(&mut block, start).ok().map(|()| block),
+            _ => read_or_zeros(file, start)?,
+        };
         let is_there = found.is_some_and(|block| block[within..].starts_with(part))
             && (part.last() != Some(&0) || offset + part.len() as u64 <= file.metadata()?.len());
         if !is_there {
-            let mut block = found.unwrap_or([0; _]);
+            block = found.unwrap_or([0; _]);
             block[within..][..part.len()].copy_from_slice(part);
             file.write_all_at(&block, start)?;
             changed += 1;

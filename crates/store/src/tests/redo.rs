@@ -7,24 +7,24 @@ use crate::database::pages::{PAGE_BYTES, VERSIONS_FILE};
 use crate::database::redo::FILE as REDO;
 
 impl Killed {
-    fn file(&self, name: &str) -> &[u8] {
+    pub fn file(&self, name: &str) -> &[u8] {
         &self.files[std::ffi::OsStr::new(name)]
     }
 
-    fn with(&self, name: &str, bytes: &[u8]) -> Self {
+    pub fn with(&self, name: &str, bytes: &[u8]) -> Self {
         let mut changed = self.clone();
         changed.files.insert(name.into(), bytes.into());
         changed
     }
 
-    fn without(&self, name: &str) -> Self {
+    pub fn without(&self, name: &str) -> Self {
         let mut changed = self.clone();
         changed.files.remove(std::ffi::OsStr::new(name)).unwrap();
         changed
     }
 
     /// These blocks are as in `other`, or zeros where that has none.
-    fn with_blocks(&self, name: &str, blocks: impl IntoIterator<Item = usize>, other: &[u8]) -> Self {
+    pub fn with_blocks(&self, name: &str, blocks: impl IntoIterator<Item = usize>, other: &[u8]) -> Self {
         let mut bytes = self.file(name).to_vec();
         for at in blocks.into_iter().flat_map(|block| block * PAGE_BYTES..(block + 1) * PAGE_BYTES) {
             bytes.get_mut(at).into_iter().for_each(|byte| *byte = other.get(at).copied().unwrap_or(0));
@@ -32,21 +32,21 @@ impl Killed {
         self.with(name, &bytes)
     }
 
-    fn blocks_changed_since(&self, earlier: &Self, name: &str) -> Vec<usize> {
+    pub fn blocks_changed_since(&self, earlier: &Self, name: &str) -> Vec<usize> {
         let was = earlier.file(name).chunks(PAGE_BYTES).chain(std::iter::repeat(&[0; PAGE_BYTES][..]));
         let blocks = self.file(name).chunks(PAGE_BYTES).zip(was).enumerate();
         blocks.filter(|(_, (is, was))| is != was).map(|(block, _)| block).collect()
     }
 
-    fn start(&self) -> Result<Vec<String>> {
+    pub fn start(&self) -> Result<Vec<String>> {
         open(self.damaged(|_| ()).path(), 2).map(|(store, _)| all_rows(&store))
     }
 
-    fn assert_starts(&self, case: impl std::fmt::Debug) {
+    pub fn assert_starts(&self, case: impl std::fmt::Debug) {
         self.assert_whole(&self.damaged(|_| ()), case);
     }
 
-    fn is_refused(&self) -> bool {
+    pub fn is_refused(&self) -> bool {
         self.start().is_err_and(|error| error.is_damage())
     }
 }
@@ -104,7 +104,9 @@ fn a_torn_flush_loses_no_earlier_commit() {
     let (mut stood, mut fell) = (0, 0);
     for [before, after] in moments.array_windows() {
         let blocks = after.blocks_changed_since(before, REDO);
-        let draws = noise("tears", 40 * blocks.len());
+        let mut draws = noise("tears", 40 * blocks.len());
+        // A flush has few blocks, so these tear two in three.
+        draws.extend(noise("more", 20 * blocks.len()).iter().map(|draw| draw % 3));
         let all_zeroed = (1..=blocks.len()).map(|len| Vec::from_iter((0..blocks.len()).map(|at| u8::from(at >= len))));
         for (tear, nth) in draws.chunks(blocks.len().max(1)).map(Vec::from).chain(all_zeroed).zip(0..) {
             let torn = |kind| Vec::from_iter(blocks.iter().zip(&tear).filter(|it| it.1 % 12 == kind).map(|it| *it.0));
@@ -119,16 +121,65 @@ fn a_torn_flush_loses_no_earlier_commit() {
     assert!(stood > 20 && fell > 20, "{stood} {fell}");
 }
 
+/// So no number of power cuts in starts can tear one.
 #[test]
-fn a_power_cut_in_a_start_loses_nothing() {
-    let killed = &moments()[COMMITTED];
-    let dir = killed.without(WAL).damaged(|_| ());
-    let started = Killed::now(&dir, &open(dir.path(), 2).unwrap().0);
-    let blocks = started.blocks_changed_since(killed, REDO);
-    for (written, bad) in (0..blocks.len()).flat_map(|written| [(written, &[][..]), (written, killed.file(REDO))]) {
-        started.with_blocks(REDO, blocks[written..].iter().copied(), bad).assert_starts(written);
+fn a_start_writes_over_no_block_that_holds_a_commit_and_a_cut_in_it_loses_nothing() {
+    let moments = moments();
+    let (killed, earlier) = (&moments[COMMITTED], &moments[COMMITTED - 2]);
+    let used = killed.blocks_changed_since(&moments[4], REDO);
+    for mut found in
+        [killed.with(commit_count::FILE, earlier.file(commit_count::FILE)), killed.with_blocks(REDO, [0], &[])]
+    {
+        for _ in 0..3 {
+            let dir = found.damaged(|_| ());
+            let started = Killed::now(&dir, &open(dir.path(), 2).unwrap().0);
+            let blocks = started.blocks_changed_since(&found, REDO);
+            assert!(blocks.len() >= 2 && blocks.iter().all(|block| !used.contains(block)), "{blocks:?} {used:?}");
+            assert!(started.file(WAL) == found.file(WAL));
+            for (written, bad) in (0..blocks.len()).flat_map(|it| [(it, &[][..]), (it, found.file(REDO))]) {
+                for torn in [&blocks[written..], &blocks[..written]] {
+                    found
+                        .with(REDO, started.with_blocks(REDO, torn.to_vec(), bad).file(REDO))
+                        .without(WAL)
+                        .assert_starts(torn);
+                }
+            }
+            found = found.with(REDO, started.with_blocks(REDO, blocks[1..].to_vec(), &[]).file(REDO));
+        }
     }
-    started.without(WAL).assert_starts("the start has flushed all");
+}
+
+/// After a failed sync the kernel shows a start blocks that the disk lacks.
+#[test]
+fn a_start_makes_durable_again_all_that_was_not_counted() {
+    let moments = moments();
+    let start = |killed: &Killed| {
+        let dir = killed.damaged(|_| ());
+        Killed::now(&dir, &open(dir.path(), 2).unwrap().0)
+    };
+    let (before, killed) = (&moments[COMMITTED - 1], &moments[COMMITTED]);
+    let uncounted = killed.with(commit_count::FILE, before.file(commit_count::FILE));
+    let failed = killed.blocks_changed_since(before, REDO);
+    start(&uncounted).without(WAL).with_blocks(REDO, failed, before.file(REDO)).assert_starts("a commit's flush");
+
+    let first = start(&killed.with(REDO, &[]));
+    first.without(WAL).assert_starts("the start has flushed all");
+    let failed = first.blocks_changed_since(&first.with(REDO, &[]), REDO);
+    start(&killed.with(REDO, first.file(REDO))).without(WAL).with_blocks(REDO, failed, &[]).assert_starts("a start's");
+}
+
+#[test]
+fn a_wal_that_gives_nothing_back_while_the_store_runs_costs_nothing() {
+    let (dir, mut store, _) = filled(20);
+    let (rows, wal) = (all_rows(&store), database::open_private(&dir.path().join(WAL)).unwrap());
+    for table in ["inbox", "sent", "totals"] {
+        wal.set_len(0).unwrap();
+        store.empty_cache();
+        database::check_structure(&store.db, table).unwrap();
+    }
+    wal.set_len(0).unwrap();
+    store.checkpoint().unwrap();
+    assert_eq!(all_rows(&store), rows);
 }
 
 #[test]
@@ -176,6 +227,16 @@ fn a_wal_that_is_later_than_all_that_the_other_files_know_of_is_kept() {
         uncounted.without(REDO).assert_starts(then);
         uncounted.with(REDO, earlier.file(REDO)).assert_starts(then);
     }
+}
+
+#[test]
+fn a_store_whose_redo_log_is_gone_goes_on_as_after_a_restore_however_often_its_start_is_cut_off() {
+    let (dir, store, _) = filled(20);
+    drop(store);
+    let is_old = || open(dir.path(), 2).unwrap().1.header.epoch_state == EpochState::Old;
+    assert!(!is_old());
+    fs::remove_file(dir.path().join(REDO)).unwrap();
+    assert!(is_old() && is_old());
 }
 
 #[test]

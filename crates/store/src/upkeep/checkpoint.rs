@@ -61,10 +61,7 @@ impl Store {
     pub fn checkpoint(&mut self) -> Result<()> {
         self.checkpointed = self.totals.commits;
         if self.was_alone != Some(true) {
-            match self.sync_and_count() {
-                Err(error) if error.is_postponed() => return Ok(()),
-                flushed => flushed?,
-            }
+            self.sync_and_count()?;
         }
         // Sums that are behind still mend, for as long as the log stays. Only a lack of room comes before that.
         if self.mender.cover().is_err_and(|error| !error.is_lack_of_room())

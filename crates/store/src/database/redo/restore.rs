@@ -1,6 +1,7 @@
 //! Rebuilds a stopped store's WAL. A power cut leaves that file old, torn or absent.
 
 use super::blocks::{Generation, Groups};
+use super::replay::{Overlay, Replay};
 use super::{FILE, Position};
 use crate::database::pages::{self, FRAME_HEADER_BYTES, PAGE_BYTES, Page};
 use crate::database::parity::WITNESS_PAGE;
@@ -21,6 +22,17 @@ pub fn restore(dir: &Path) -> io::Result<()> {
     }
 }
 
+/// Without `redo`, only the count can show that a power cut has taken commits, and that may be old too. So a store that
+/// has met its count gives it up, and goes on as any does that has none. Says whether it did.
+pub fn drop_count_if_gone(dir: &Path) -> io::Result<bool> {
+    if dir.join(FILE).try_exists()? || commit_count::position(dir).is_none() {
+        return Ok(false);
+    }
+    tracing::error!("`{FILE}` is gone, so the last writes may be too: the office goes on as after a restore");
+    fs::remove_file(dir.join(commit_count::FILE))?;
+    database::sync_folder(dir).map(|()| true)
+}
+
 fn rebuild_wal(dir: &Path) -> io::Result<()> {
     let (Some(db), redo) = (open_if_there(dir, database::FILE)?, open_if_there(dir, FILE)?) else { return Ok(()) };
     let (groups, counted) = (redo.as_ref().map(Groups::latest).transpose()?, commit_count::position(dir));
@@ -32,9 +44,10 @@ fn rebuild_wal(dir: &Path) -> io::Result<()> {
     let file = database::open_private(&dir.join(database::LOG_FILE))?;
     let header: Header = wal::read_or_zeros(&file, 0)?.unwrap_or_default();
     let salt = if wal::follows(&header, generation.salt) { wal::salt_in(&header) } else { generation.salt };
-    // A start begins a generation with the same frames, and writes over the last.
     if let Some(groups) = groups.filter(|_| logged.is_some_and(|logged| logged.salt == salt)) {
-        let blocks = groups.lay_over(&file, u64::MAX)?;
+        let mut overlay = Overlay::new(&file);
+        Replay::new(&file).groups(&groups, u64::MAX, |frame| overlay.add(frame.header, frame.at, frame.bytes))?;
+        let blocks = overlay.finish(u64::MAX)?;
         if blocks > 0 {
             tracing::info!(blocks, "the database's WAL has been rebuilt from the redo log");
         }

@@ -10,6 +10,7 @@ mod first_voters;
 mod impact;
 mod import;
 mod init;
+mod inviting;
 mod joining;
 mod key;
 mod listed;
@@ -24,6 +25,7 @@ mod signatory;
 mod sites;
 
 pub use first_voters::state_local_voters;
+pub use inviting::{join, reception};
 pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK, start_advice};
 pub use publishing::can_publish;
 pub use roster::{twin_warnings, unfinished};
@@ -40,11 +42,11 @@ pub enum Command {
     Key(Group<key::Command>),
     /// Draft and sign what the root decides: operators, owners, policy and keys
     Network(Group<network::Command>),
-    /// Make the folder and key of a new office or relay, on its own host
+    /// Make the folder of a new office, relay or reception, on its own host
     Init(Group<init::Command>),
     /// Enrol and replace an operator's relays
     Operator(Group<operator::Command>),
-    /// Enrol and revoke offices
+    /// Invite, enrol and revoke offices
     Delegate(Group<delegate::Command>),
     /// Show a roster, or carry it between machines and into a running network
     Roster(Group<roster::Command>),
@@ -74,6 +76,14 @@ impl Report {
     fn text(&self) -> String {
         self.lines.iter().map(|line| output::plain(line)).collect::<Vec<_>>().join("\n")
     }
+
+    fn print(&self, as_json: bool) -> Result<()> {
+        if as_json {
+            return output::json(&self.json);
+        }
+        say!("{}", self.text());
+        Ok(())
+    }
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
@@ -83,16 +93,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Network(group) => (group.json, network::run(group.command)?),
         Command::Init(group) => (group.json, init::run(group.command)?),
         Command::Operator(group) => (group.json, operator::run(group.command)?),
-        Command::Delegate(group) => (group.json, delegate::run(group.command)?),
+        Command::Delegate(group) => (group.json, delegate::run(group.command, group.json)?),
         Command::Roster(group) => (group.json, roster::run(group.command)?),
     };
-    if json {
-        output::json(&report.json)?;
-    } else {
-        say!("{}", report.text());
-    }
+    report.print(json)?;
     // A seized office reads mail until its revocation is published, and a script must not think otherwise.
-    Ok(if is_revocation && report.json["published"] != true {
+    Ok(if is_revocation && report.json["published"] != true || report.json["posted"] == false {
         crate::exit::NOTHING_YET.into()
     } else {
         ExitCode::SUCCESS

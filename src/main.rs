@@ -55,6 +55,12 @@ enum Command {
     Office(node::NodeDir),
     /// Run a relay from its folder
     Relay(node::NodeDir),
+    /// Make a new office from an invitation, which it reads from standard input or SPLITMESH_INVITATION
+    ///
+    /// It shows a short code, and waits until headquarters approves that. It is safe to repeat.
+    Join(admin::join::Args),
+    /// Run the listener that invitations name. It holds no key
+    Reception(node::NodeDir),
     /// Send a file or standard input, and print its id once it is safely in the outbox
     Send(send::Args),
     /// Take the next message into a pipe, or all of them into files or a command
@@ -109,6 +115,8 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Office(args) => node::run(args, splitmesh_office::run),
             Self::Relay(args) => node::run(args, splitmesh_node::relay::run),
+            Self::Join(args) => admin::join::run(args),
+            Self::Reception(args) => node::run(args, admin::reception::run),
             Self::Send(args) => send::run(args),
             Self::Recv(args) => recv::run(args),
             Self::Guard(args) => recv::guard::run(args),

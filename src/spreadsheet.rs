@@ -64,6 +64,14 @@ impl Row<'_> {
         let enclosing = self.cells.iter().filter(move |cell| cell.contains(is_separator));
         enclosing.flat_map(move |cell| cell.lines().flat_map(move |line| line.split(is_separator)))
     }
+
+    /// Whether a cell has a later line with as many separators as a row has.
+    pub fn hides_rows(&self) -> bool {
+        let is_row = |line: &str| {
+            SEPARATORS.iter().any(|it| line.matches(char::from(*it)).count() + 1 == self.header.names.len())
+        };
+        self.cells.iter().any(|cell| cell.lines().skip(1).any(is_row))
+    }
 }
 
 impl Header {

@@ -1,7 +1,8 @@
 //! `splitmesh delegate`: enrolling and revoking offices.
 
 use super::Report;
-use super::import::{self, Application, Links, Outcome};
+use super::import::{self, Application, Details, ImportArgs, Links, Outcome};
+use super::inviting::{approve, desk, invite, recovery};
 use super::rotation::TakeOverArgs;
 use super::signatory::{Signatory, SignatoryArgs};
 use super::sites::{NewSites, Sites};
@@ -13,7 +14,21 @@ use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Enrol one office, or change its details
+    /// Print the line with which a new office, or a successor, can join. Exits 5 until the reception knows of it
+    Invite(invite::InviteArgs),
+    /// Enrol the office that shows this code. Safe to repeat
+    Approve(approve::ApproveArgs),
+    /// List the invitations, and which of them wait for approval
+    Invitations {
+        /// The folder with the delegate's key
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Name the reception through which invited offices apply
+    Reception(desk::ReceptionArgs),
+    /// Print the recovery key that a revoked or succeeded office lodged when it joined
+    Recovery(recovery::RecoveryArgs),
+    /// Enrol one office by its key, or change its details
     Enrol {
         #[command(flatten)]
         signatory: SignatoryArgs,
@@ -22,33 +37,13 @@ pub enum Command {
         /// The public key that `splitmesh init office` printed
         #[arg(long)]
         key: PublicKey,
-        /// Its region, as the relays there name it
-        #[arg(long)]
-        site: Option<String>,
-        /// How many relays it stays linked to, or "all" for a hub [default: 240]
-        #[arg(long)]
-        links: Option<Links>,
-        /// The operators that it cannot reach, with commas between, or "none" [default: unknown]
-        #[arg(long, value_name = "OPERATORS")]
-        blocked: Option<String>,
-        /// A group whose bulletins it gets, or "none"; give this again for each [default: those that it has]
-        #[arg(long, value_name = "G", value_parser = one_word)]
-        group: Option<Vec<String>>,
+        #[command(flatten)]
+        details: DetailArgs,
         #[command(flatten)]
         new_sites: NewSites,
     },
-    /// Enrol the offices in a spreadsheet: all of them, or none if any row is bad. Safe to run again
-    Import {
-        #[command(flatten)]
-        signatory: SignatoryArgs,
-        /// With the columns name and key, and any of site, links, blocked and groups
-        csv: PathBuf,
-        /// Only say what would change
-        #[arg(long)]
-        dry_run: bool,
-        #[command(flatten)]
-        new_sites: NewSites,
-    },
+    /// Enrol or invite the offices in a spreadsheet: all of them, or none if any row is bad. Safe to run again
+    Import(ImportArgs),
     /// Void an office's key. Its name and its queued mail wait for a successor. Exits 5 unless that is published
     Revoke {
         #[command(flatten)]
@@ -134,15 +129,39 @@ pub enum Command {
     TakeOver(TakeOverArgs),
 }
 
-pub fn run(command: Command) -> Result<Report> {
+#[derive(clap::Args)]
+pub struct DetailArgs {
+    /// Its region, as the relays there name it
+    #[arg(long)]
+    site: Option<String>,
+    /// How many relays it stays linked to, or "all" for a hub [default: 240]
+    #[arg(long)]
+    links: Option<Links>,
+    /// The operators that it cannot reach, with commas between, or "none" [default: unknown]
+    #[arg(long, value_name = "OPERATORS")]
+    blocked: Option<String>,
+    /// A group whose bulletins it gets, or "none"; give this again for each [default: those that it has]
+    #[arg(long, value_name = "G", value_parser = one_word)]
+    group: Option<Vec<String>>,
+}
+
+impl From<DetailArgs> for Details {
+    fn from(DetailArgs { site, links, blocked, group }: DetailArgs) -> Self {
+        Self { site, links, blocked, groups: group.map(|names| names.join(",")) }
+    }
+}
+
+pub fn run(command: Command, as_json: bool) -> Result<Report> {
     match command {
-        Command::Enrol { signatory, name, key, site, links, blocked, group, new_sites } => {
-            let groups = group.map(|names| names.join(","));
-            enrol(open(signatory)?, &Application { name, key, site, links, blocked, groups }, new_sites)
+        Command::Invite(args) => invite::run(args),
+        Command::Approve(args) => approve::run(args, as_json),
+        Command::Invitations { dir } => invite::list(&dir),
+        Command::Reception(args) => desk::name_reception(args),
+        Command::Recovery(args) => recovery::run(args),
+        Command::Enrol { signatory, name, key, details, new_sites } => {
+            enrol(open(signatory)?, &Application { name, key, details: details.into() }, new_sites)
         }
-        Command::Import { signatory, csv, dry_run, new_sites } => {
-            import::run(open(signatory)?, &csv, dry_run, new_sites)
-        }
+        Command::Import(args) => import::run(args),
         Command::Revoke { signatory, name } => revoke(open(signatory)?, &name),
         Command::Succeed { signatory, name, key } => succeed(open(signatory)?, &name, key),
         Command::Rename { signatory, name, new_name } => {
@@ -178,7 +197,7 @@ fn one_word(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
-fn open(args: SignatoryArgs) -> Result<Signatory> {
+pub fn open(args: SignatoryArgs) -> Result<Signatory> {
     let signatory = Signatory::open(args)?;
     ensure!(signatory.signer == Signer::Delegate, "that folder holds an operator's key, not the delegate's");
     Ok(signatory)
@@ -221,7 +240,7 @@ fn succeed(signatory: Signatory, name: &str, key: PublicKey) -> Result<Report> {
 }
 
 /// Twins can be hard to type, so an office also goes by `#` and the number that `roster show` gives it.
-fn find<'a>(roster: &'a Roster, name: &str) -> Result<(OfficeId, &'a OfficeEntry)> {
+pub fn find<'a>(roster: &'a Roster, name: &str) -> Result<(OfficeId, &'a OfficeEntry)> {
     let numbered = name.strip_prefix('#').and_then(|number| number.parse().ok()).map(OfficeId);
     let id = numbered.map_or_else(|| roster.find_office(name), Ok)?;
     if let Some((other, _)) =

@@ -3,7 +3,7 @@
 use super::import::Links;
 use super::joining::newcomer::{self, JoinArgs};
 use super::sites::{NewSites, Sites};
-use super::{Report, files, key, operator_named, roster};
+use super::{Report, files, key, operator_named, reception, roster};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -54,6 +54,8 @@ pub enum Command {
         #[command(flatten)]
         details: Box<RelayDetails>,
     },
+    /// Make the folder of a reception, the listener that invitations name
+    Reception(reception::InitArgs),
     /// The far end of `splitmesh operator --through`
     #[command(hide = true)]
     Errand,
@@ -135,6 +137,7 @@ pub fn run(command: Command) -> Result<Report> {
             Ok(report)
         }
         Command::Relay { dir, joining, details, .. } => newcomer::run(joining, &dir, &details),
+        Command::Reception(args) => reception::init(args),
         Command::Errand => {
             let mut bytes = Vec::new();
             std::io::stdin().take(file::MAX_FILE).read_to_end(&mut bytes)?;

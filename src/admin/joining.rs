@@ -2,6 +2,7 @@
 //!
 //! Each call is one request and its answer, over TLS in which the caller proves its token and the service the operator's key.
 
+pub mod door;
 pub mod newcomer;
 mod roll;
 pub mod service;
@@ -13,9 +14,9 @@ use splitmesh_roster::Enrolment;
 use std::net::IpAddr;
 use std::time::Duration;
 
-const CALL_TIME: Duration = Duration::from_secs(60);
+pub const CALL_TIME: Duration = Duration::from_secs(60);
 
-type Call = splitmesh_node::net::Call<4>;
+pub type Call = splitmesh_node::net::Call<4>;
 
 /// An offer reserves nothing, so a caller that stalls holds up no other.
 #[derive(Serialize, Deserialize)]

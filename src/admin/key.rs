@@ -117,7 +117,7 @@ impl LockChoice {
 }
 
 impl LockArgs {
-    fn secret(&self, folder: &Folder) -> Result<Option<(KeyPlace, Secret)>> {
+    pub fn secret(&self, folder: &Folder) -> Result<Option<(KeyPlace, Secret)>> {
         let Some(path) = self.key_file.as_ref().or(self.credential.as_ref()) else {
             let is_locked = folder.key_place().is_ok_and(|place| place.is_some());
             ensure!(

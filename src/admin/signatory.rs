@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SignatoryArgs {
     /// The folder with the signing key
     #[arg(long)]
@@ -26,7 +26,15 @@ pub struct SignatoryArgs {
 
 impl SignatoryArgs {
     pub fn at(dir: &Path) -> Self {
-        Self { dir: dir.into(), office: None, out: None }
+        Self::through(dir, None)
+    }
+
+    pub fn through(dir: &Path, office: Option<PathBuf>) -> Self {
+        Self { dir: dir.into(), office, out: None }
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 }
 
@@ -61,6 +69,15 @@ impl Signatory {
             format!("the key in {dir} signs nothing: its roster is older than its appointment, or it was retired")
         })?;
         Ok(Self { identity, roster, signer, args, _turn: turn })
+    }
+
+    /// Lets other commands sign.
+    pub fn into_roster(self) -> Roster {
+        self.roster
+    }
+
+    pub fn has_way_out(&self) -> bool {
+        self.args.office.is_some() || self.args.out.is_some()
     }
 
     pub fn has_office(&self) -> bool {
@@ -119,10 +136,18 @@ impl Signatory {
         Ok(Folder::at(&self.args.dir).roster_file()?.save(&self.roster)?)
     }
 
-    /// A folder that knows no office may be a backup or a later key's, so only a person can say that the network is new.
     pub fn record_offices(&mut self, entries: BTreeMap<OfficeId, OfficeEntry>) -> Result<()> {
-        let is_first = !self.roster.has_had_office();
-        self.record(self.roster.sign_offices(&self.identity, entries))?;
+        let mut roster = self.roster.clone();
+        roster.apply_all(&roster.sign_offices(&self.identity, entries)?)?;
+        self.record_roster(roster)
+    }
+
+    /// Like [`Self::record`], for a copy of the roster in which this key has signed for offices.
+    ///
+    /// A folder that knows no office may be a backup or a later key's, so only a person can say that the network is new.
+    pub fn record_roster(&mut self, roster: Roster) -> Result<()> {
+        let is_first = !std::mem::replace(&mut self.roster, roster).has_had_office();
+        self.record(Ok(Vec::new()))?;
         if is_first && self.roster.awaits_first_voters() {
             let option = |name, path: &Option<PathBuf>| path.as_ref().map(|it| format!(" --{name} {}", it.display()));
             let ways_out = option("office", &self.args.office).into_iter().chain(option("out", &self.args.out));

@@ -12,6 +12,12 @@ pub struct NewSites {
     meant: Vec<String>,
 }
 
+impl NewSites {
+    pub fn meant(site: Option<String>) -> Self {
+        Self { meant: Vec::from_iter(site) }
+    }
+}
+
 pub struct Sites {
     /// Both by spelling.
     of_relays: BTreeMap<String, String>,

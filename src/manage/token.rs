@@ -89,14 +89,7 @@ impl ScopeArgs {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Create { office, name, scope } => {
-            let wanted = scope.for_token(&name);
-            let token = Office::reach(&office)?.act(
-                |client| Ok(serde_json::from_slice::<NewToken>(&client.post_json("tokens", &wanted)?)?.token),
-                |tokens| tokens.create(&name, wanted.scope()),
-            )?;
-            say!("{token}");
-        }
+        Command::Create { office, name, scope } => say!("{}", create(&office, &scope.for_token(&name))?),
         Command::List { office, json } => {
             list(&Office::reach(&office)?.act(|client| client.get("tokens", &[]), |tokens| tokens.list())?, json)?;
         }
@@ -113,6 +106,24 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Revoke { office, name } => revoke(&office, &name)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// In place of any token of that name.
+pub fn create_afresh(dir: &std::path::Path, name: &str, scope: Scope) -> Result<String> {
+    let (office, wanted) = (OfficeDir { dir: dir.into() }, NamedToken::new(name.into(), scope));
+    let present: Vec<NamedToken> =
+        Office::reach(&office)?.act(|client| client.get("tokens", &[]), |tokens| tokens.list())?;
+    if present.iter().any(|token| token.name == name) {
+        revoke(&office, name)?;
+    }
+    create(&office, &wanted)
+}
+
+fn create(office: &OfficeDir, wanted: &NamedToken) -> Result<String> {
+    Office::reach(office)?.act(
+        |client| Ok(serde_json::from_slice::<NewToken>(&client.post_json("tokens", wanted)?)?.token),
+        |tokens| tokens.create(&wanted.name, wanted.scope()),
+    )
 }
 
 /// An office of one machine may serve again before anyone repeats a revocation that failed. Members that serve take it.

@@ -135,7 +135,10 @@ impl Folder {
     }
 
     pub fn create_locked_identity(&self, identity: &Identity, lock: Option<&(KeyPlace, Secret)>) -> Result<()> {
-        create_private(&self.identity_path(), &key_file::encode(identity, lock)?)
+        let text = key_file::encode(identity, lock)?;
+        create_private(&self.identity_path(), &text)?;
+        lock.inspect(|_| key_file::remember(&text, identity));
+        Ok(())
     }
 
     /// Writes the key afresh, under another lock or none.
@@ -163,9 +166,20 @@ impl Folder {
         create_private(&self.settings_path(), &toml::to_string(settings)?)
     }
 
+    pub fn replace_settings(&self, settings: &impl Settings) -> Result<()> {
+        settings.validate()?;
+        splitmesh_durable::replace(&self.settings_path(), Access::Private, toml::to_string(settings)?.as_bytes())
+            .with_context(|| format!("cannot write {}", self.settings_path().display()))
+    }
+
+    /// Once this has passed, [`Self::identity`] asks for nothing.
+    pub fn unlock(&self, secret: Secret) -> Result<Identity> {
+        key_file::decode(&read_text(&self.identity_path())?, &self.identity_path(), Some(secret))
+    }
+
     /// It may ask for a passphrase.
     pub fn identity(&self) -> Result<Identity> {
-        key_file::decode(&read_text(&self.identity_path())?, &self.identity_path())
+        key_file::decode(&read_text(&self.identity_path())?, &self.identity_path(), None)
     }
 
     /// `None` if the key lies in the clear.

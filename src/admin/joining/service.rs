@@ -1,16 +1,16 @@
 //! `splitmesh operator serve`. It locks the operator's folder only to read or sign, so other commands work meanwhile.
 
 use super::tokens::{Record, Records};
-use super::{CALL_TIME, Call, Place, Refusal, Request, roll};
+use super::{CALL_TIME, Call, Place, Refusal, Request, door, roll};
 use crate::admin::operator::{open_at, slots};
 use anyhow::{Context, Result, ensure};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_roster::{Enrolment, Identity, PublicKey, Roster, file};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::net::{IpAddr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const CALL_BACK_TIME: Duration = Duration::from_secs(10);
 const LONGEST_REQUEST: u64 = 4096;
-/// Of callers that have yet to prove a token. The oldest gives way, so idle connections lock nobody out.
+/// Of callers that have yet to prove a token.
 const MOST_STRANGERS: usize = 128;
 const MOST_CALLS_A_TOKEN: usize = 64;
 
@@ -91,23 +91,7 @@ pub fn run(args: ServeArgs) -> Result<Infallible> {
     tracing::info!(listen = %listener.local_addr()?, "serving joins");
     thread::scope(|scope| {
         scope.spawn(|| service.keep_calling_roll());
-        let mut strangers = VecDeque::<Weak<TcpStream>>::new();
-        loop {
-            let accepted = listener.accept().and_then(|(stream, caller)| {
-                let stranger = Arc::new(stream);
-                strangers.push_back(Arc::downgrade(&stranger));
-                thread::Builder::new()
-                    .spawn_scoped(scope, move || service.take_call(stranger, caller.ip().to_canonical()))
-            });
-            if let Err(error) = accepted {
-                tracing::warn!(%error, "cannot take a call");
-                thread::sleep(SHORTEST_PAUSE);
-            }
-            strangers.retain(|stranger| stranger.strong_count() > 0);
-            if strangers.len() > MOST_STRANGERS {
-                let _ = strangers.pop_front().and_then(|oldest| oldest.upgrade()).map(|it| it.shutdown(Shutdown::Both));
-            }
-        }
+        door::keep_open(&listener, MOST_STRANGERS, |stranger, caller| service.take_call(stranger, caller))
     })
 }
 

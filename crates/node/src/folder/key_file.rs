@@ -54,7 +54,7 @@ impl Secret {
     }
 
     /// Keyboards compose accents differently, so text is normalised.
-    fn new(bytes: &[u8]) -> Self {
+    pub fn new(bytes: &[u8]) -> Self {
         Self(str::from_utf8(bytes).map_or_else(|_| bytes.to_vec(), |text| text.nfc().collect::<String>().into_bytes()))
     }
 
@@ -116,10 +116,15 @@ pub fn place(text: &str) -> Option<KeyPlace> {
     toml::from_str(text).ok().map(|locked: Locked| locked.secret)
 }
 
-pub fn decode(text: &str, path: &Path) -> Result<Identity> {
-    /// A command reads its key several times, and asks for the passphrase once.
-    static UNLOCKED: Mutex<Option<(String, Identity)>> = Mutex::new(None);
+/// A command reads its key several times, and asks for the passphrase once.
+static UNLOCKED: Mutex<Option<(String, Identity)>> = Mutex::new(None);
 
+pub fn remember(text: &str, identity: &Identity) {
+    *UNLOCKED.lock() = Some((text.to_owned(), identity.clone()));
+}
+
+/// A secret that is `given` is always checked.
+pub fn decode(text: &str, path: &Path, given: Option<Secret>) -> Result<Identity> {
     // The decoders' own errors would quote a part of the secret.
     let malformed = || anyhow!("{} is not a private key; restore it from a backup", path.display());
     let Ok(locked) = toml::from_str::<Locked>(text) else {
@@ -129,12 +134,12 @@ pub fn decode(text: &str, path: &Path) -> Result<Identity> {
         return Ok(identity);
     }
     let mut unlocked = UNLOCKED.lock();
-    if let Some((_, identity)) = unlocked.as_ref().filter(|(known, _)| known == text) {
+    if let Some((_, identity)) = unlocked.as_ref().filter(|(known, _)| known == text && given.is_none()) {
         return Ok(identity.clone());
     }
     let (salt, sealed) =
         hex::decode(locked.salt).ok().zip(hex::decode(locked.locked_key).ok()).ok_or_else(malformed)?;
-    let seed = Secret::fetch(&locked.secret, path)?.cipher(&salt)?.open(&sealed);
+    let seed = given.map_or_else(|| Secret::fetch(&locked.secret, path), Ok)?.cipher(&salt)?.open(&sealed);
     let seed = seed.with_context(|| format!("that passphrase or secret does not unlock {}", path.display()))?;
     Ok(unlocked.insert((text.to_owned(), Identity::from_seed(seed))).1.clone())
 }

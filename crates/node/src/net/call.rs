@@ -1,6 +1,7 @@
 //! A short, blocking exchange over the links' TLS, for programs that keep no links.
 
-use super::probe::{connect, read_before};
+use super::probe::{connect_through, read_before};
+use super::proxy::Proxy;
 use super::tls::{Tls, peer_key};
 use anyhow::{Context, Result, ensure};
 use rustls::{ClientConnection, Connection, ServerConnection};
@@ -18,11 +19,21 @@ pub struct Call<const PREFIX: usize> {
 impl<const PREFIX: usize> Call<PREFIX> {
     /// Fails unless the other end proves `key`. Connecting gets `time`, and so does all the rest together.
     pub fn dial(identity: &Identity, address: &str, key: PublicKey, time: Duration) -> Result<Self> {
-        let stream = connect(address, time)?;
-        let tls = ClientConnection::new(Tls::new(identity)?.client, stream.peer_addr()?.ip().into())?;
-        let call = Self::shake_hands(tls.into(), stream, time)?;
+        let call = Self::dial_any(identity, address, &Proxy::default(), time)?;
         ensure!(call.peer()? == key, WrongKey);
         Ok(call)
+    }
+
+    /// The same, whichever key answers.
+    pub fn dial_any(identity: &Identity, address: &str, proxy: &Proxy, time: Duration) -> Result<Self> {
+        let stream = connect_through(proxy, address, time)?;
+        let tls = ClientConnection::new(Tls::new(identity)?.client, stream.peer_addr()?.ip().into())?;
+        Self::shake_hands(tls.into(), stream, time)
+    }
+
+    /// Gives the rest of the call this long from now.
+    pub fn allow(&mut self, time: Duration) {
+        self.socket.deadline = Instant::now() + time;
     }
 
     pub fn accept(identity: &Identity, stream: TcpStream, time: Duration) -> Result<Self> {

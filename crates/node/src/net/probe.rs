@@ -34,13 +34,7 @@ impl ProbeError {
 
 /// Returns the key that the node at `address` proves. Connecting, the proxy and the handshake each get `timeout`.
 pub fn probe(identity: &Identity, address: &str, proxy: &Proxy, timeout: Duration) -> Result<PublicKey, ProbeError> {
-    let mut stream = match proxy.route(address) {
-        (address, None) => connect(&address, timeout)?,
-        (proxy, Some(tunnel)) => {
-            let stream = connect(&proxy, timeout).map_err(|error| ProbeError::ProxyUnreachable(Box::new(error)))?;
-            open_tunnel(stream, tunnel, Instant::now() + timeout)?
-        }
-    };
+    let mut stream = connect_through(proxy, address, timeout)?;
     let deadline = Instant::now() + timeout;
     let (mut wire, mut received) = (Vec::new(), [0; 4096]);
     let mut session = Session::client(&Tls::new(identity)?, &mut wire)?;
@@ -54,7 +48,17 @@ pub fn probe(identity: &Identity, address: &str, proxy: &Proxy, timeout: Duratio
     }
 }
 
-pub(super) fn connect(address: &str, timeout: Duration) -> Result<TcpStream, ProbeError> {
+pub(super) fn connect_through(proxy: &Proxy, address: &str, timeout: Duration) -> Result<TcpStream, ProbeError> {
+    match proxy.route(address) {
+        (address, None) => connect(&address, timeout),
+        (proxy, Some(tunnel)) => {
+            let stream = connect(&proxy, timeout).map_err(|error| ProbeError::ProxyUnreachable(Box::new(error)))?;
+            open_tunnel(stream, tunnel, Instant::now() + timeout)
+        }
+    }
+}
+
+fn connect(address: &str, timeout: Duration) -> Result<TcpStream, ProbeError> {
     let mut failure = ProbeError::Resolve(ErrorKind::NotFound.into());
     for address in alternate_families(address.to_socket_addrs().map_err(ProbeError::Resolve)?) {
         match TcpStream::connect_timeout(&address, timeout) {

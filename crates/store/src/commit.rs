@@ -2,6 +2,7 @@
 
 use crate::content::bodies::{blocks, space};
 use crate::content::repeated_bodies::RepeatedBodies;
+use crate::counter::Counter;
 use crate::history::RowKey;
 use crate::placed::Staged;
 use crate::tables::rows::{Record, RecordKey, Totals};
@@ -93,7 +94,7 @@ impl Store {
     }
 
     /// Call only once no durable row names the bytes. A member's holder sees to that by itself.
-    fn release(&mut self, freed: Vec<Range<u64>>) {
+    pub(crate) fn release(&mut self, freed: Vec<Range<u64>>) {
         match &mut self.role {
             Role::Plain { bodies, .. } => freed.into_iter().for_each(|bytes| bodies.release(bytes)),
             Role::Replica { placements, .. } => placements.freed.extend(freed.into_iter().map(blocks)),
@@ -104,6 +105,9 @@ impl Store {
         if !self.db.is_autocommit() {
             self.db.roll_back()?;
         }
+        self.release_if_counted();
+        let number = self.totals.commits + 1;
+        self.bodies().into_iter().for_each(|bodies| bodies.begin_commit(number));
         // A reader can hold the write lock for a moment, and SQLite waits for that only before a transaction has read.
         self.db.change("BEGIN IMMEDIATE", [])?;
         Ok(Commit {
@@ -198,7 +202,24 @@ impl Commit<'_> {
     }
 
     /// Lists the sent messages whose rows it changed.
-    pub fn finish(mut self) -> Result<Vec<Progressed>> {
+    pub fn finish(self) -> Result<Vec<Progressed>> {
+        self.store.wait_for_count();
+        self.conclude(false)
+    }
+
+    /// As [`Self::finish`], in the time of one sync and not three. It is then durable, and is confirmed
+    /// [once it is counted](Store::once_counted). If it has changed anything, all that waited for earlier counts has run.
+    pub fn finish_early(self) -> Result<Vec<Progressed>> {
+        if self.store.is_replica() || !self.store.commit_count.would_show_uncounted(self.totals.commits + 1) {
+            return self.finish();
+        }
+        if self.store.counter.is_none() {
+            self.store.counter = Some(Counter::start()?);
+        }
+        self.conclude(true)
+    }
+
+    fn conclude(mut self, is_early: bool) -> Result<Vec<Progressed>> {
         for (queue, cursor) in mem::take(&mut self.cursors) {
             self.put_record(RecordKey::Cursor(queue), cursor.map(|cursor| Record::Cursor(queue, cursor)))?;
         }
@@ -218,13 +239,20 @@ impl Commit<'_> {
         if let Role::Replica { member, .. } = self.store.role {
             self.settle_placements(member)?;
         }
-        let totals = self.make_durable()?;
+        let totals = self.make_durable(is_early)?;
 
         self.is_finished = true;
         self.written.clear();
-        // A member with company may lose its last commits in a power cut, and then takes them from the log again.
-        if self.store.was_alone == Some(true) {
-            self.store.commit_count.note(self.totals.commits, Some(totals), &self.store.mender);
+        self.store.wait_for_count();
+        let Store { counter, commit_count, mender, was_alone, .. } = &mut *self.store;
+        match counter.as_mut().filter(|_| is_early) {
+            Some(counter) => counter.count(
+                commit_count.note_later(self.totals.commits, totals, mender.clone()),
+                mem::take(&mut self.freed),
+            ),
+            None if *was_alone == Some(true) => commit_count.note(self.totals.commits, Some(totals), mender),
+            // A member with company may lose its last commits in a power cut, and then takes them from the log again.
+            None => {}
         }
         if let Role::Replica { placements, .. } = &mut self.store.role {
             placements.events.append(&mut self.events);
@@ -247,11 +275,20 @@ impl Commit<'_> {
     }
 
     /// Gives the row of totals that it wrote.
-    fn make_durable(&mut self) -> Result<Vec<u8>> {
-        // Content first, so that no durable row ever names bytes that are not.
-        if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
-            bodies.sync()?;
-        }
+    fn make_durable(&mut self, is_early: bool) -> Result<Vec<u8>> {
+        let content_sync = match self.store.bodies().filter(|_| !self.written.is_empty()) {
+            Some(bodies) if is_early => Some(bodies.start_sync()?),
+            Some(bodies) => bodies.sync().map(|()| None)?,
+            None => None,
+        };
+        self.store.mender.flush_beside(content_sync.clone());
+        let committed = self.commit_rows();
+        self.store.mender.flush_beside(None);
+        self.store.bodies().zip(content_sync).into_iter().for_each(|(bodies, sync)| bodies.end_sync(&sync));
+        committed
+    }
+
+    fn commit_rows(&mut self) -> Result<Vec<u8>> {
         self.totals.commits += 1;
         self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
         self.totals.running_time = self.now;

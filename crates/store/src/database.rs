@@ -8,6 +8,7 @@ pub mod mender;
 pub mod pages;
 pub mod parity;
 pub mod redo;
+pub mod undo;
 pub mod wal;
 
 use crate::cipher::{Cipher, DiskKey, random};

@@ -14,7 +14,7 @@
 //!
 //! | part | job |
 //! | --- | --- |
-//! | `recover`, `commit`, `reader` | Opening a store, changing it and reading it |
+//! | `recover`, `commit`, `counter`, `reader` | Opening a store, changing it, counting the changes and reading it |
 //! | `tables`, `history` | The rows, and the blocks into which settled messages are packed |
 //! | `database` | The SQLite file, its redo log, and what finds and undoes damage to it |
 //! | `content` | The file of bodies |
@@ -28,6 +28,7 @@ mod cipher;
 mod clock;
 mod commit;
 mod content;
+mod counter;
 mod database;
 mod disk;
 mod error;
@@ -135,6 +136,8 @@ pub struct Store {
     /// Empty for a plain office.
     members: Members,
     commit_count: CommitCount,
+    /// `None` until a commit has been finished early.
+    counter: Option<counter::Counter>,
     totals: Totals,
     backlogs: BTreeMap<OfficeId, Backlog>,
     usage: OutboxUsage,
@@ -255,11 +258,13 @@ impl Store {
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {
-        matches!(&self.role, Role::Plain { bodies, .. } if bodies.has_bytes_to_erase())
+        self.counter.as_ref().is_some_and(counter::Counter::holds_freed_bytes)
+            || matches!(&self.role, Role::Plain { bodies, .. } if bodies.has_bytes_to_erase())
     }
 
     /// Zeroes some of the space that has lain unused since the last call, and says if more is due at once.
     pub fn erase(&mut self) -> Result<bool> {
+        self.release_if_counted();
         Ok(self.bodies().map_or(Ok(false), Bodies::erase)?)
     }
 }

@@ -24,7 +24,7 @@ use crate::backup::{Loss, unpack_salvaged, write_rows};
 use crate::content::bodies;
 use crate::database::commit_count::{self, CommitCount};
 use crate::database::pages::SUSPECT_MARK;
-use crate::database::{self, Database, FileId, NewDatabase, parity, redo};
+use crate::database::{self, Database, FileId, NewDatabase, parity, redo, undo};
 use crate::error::is_bad_sector;
 use crate::recover::read_live_rows;
 use crate::replica::group_log;
@@ -102,6 +102,13 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         mend(dir);
         examined = examine();
     }
+    if let Ok((unchecked, _)) = &examined
+        && unchecked.ends_in_torn_content(dir)?
+    {
+        drop(examined);
+        undo::undo_last_commit(dir)?;
+        examined = examine();
+    }
     let (unchecked, checked) = examined?;
     // Nothing says which they are, so they would not read as damaged.
     if has_unknown_old_pages {
@@ -164,6 +171,9 @@ pub fn repair_as(
     redo::restore(dir)?;
     let mended_pages = parity::mend(dir)?;
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
+    if connect().map_or(Ok(false), |db| db.ends_in_torn_content(dir))? {
+        undo::undo_last_commit(dir)?;
+    }
     let repair = || repair_rows(lone_member, dir, owner, key, may_lose_mail);
     if may_lose_mail && log::is_old_copy(dir, connect) {
         return log::without_wal(dir, repair);

@@ -2,6 +2,7 @@ mod backup;
 mod bad_bodies;
 mod damage;
 mod dropped_writes;
+mod early;
 mod encryption;
 mod files;
 mod history;

@@ -20,6 +20,16 @@ impl Announcement {
         self.make_with_room(None, driver, signals);
     }
 
+    /// What need not wait for the commit's count, since it confirms nothing. A reader that polls sees the inbox by now.
+    pub fn make_early_part(&mut self, driver: &Mailbox, signals: &Signals) {
+        signals.inbox.send_if_modified(|()| self.applied.adds_to_inbox());
+        let new_mail = self.applied.take_new_mail();
+        if !new_mail.is_empty() {
+            let memory = if self.applied.is_empty() { std::mem::take(&mut self.memory) } else { Vec::new() };
+            driver.post([Event::Applied(new_mail.into(), memory, None)]);
+        }
+    }
+
     /// The office stops deducting a delivery once that is durable, so it must hear in the same step what room is left.
     pub fn make_with_room(self, inbox_room: Option<u64>, driver: &Mailbox, signals: &Signals) {
         let Self { applied, progressed, memory } = self;

@@ -9,7 +9,7 @@ use super::signals::{Signals, Stall};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Applier, Change, Command, Issuer, Refusal, Verdict};
-use splitmesh_store::{Commit, Error, Result, Store, Upkeep};
+use splitmesh_store::{Commit, Error, Progressed, Result, Store, Upkeep};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +21,8 @@ use std::{io, mem};
 /// How long a command that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+type Finish = fn(Commit) -> Result<Vec<Progressed>>;
 
 impl From<&Stall> for Failure {
     fn from(Stall { cause, is_lack_of_room }: &Stall) -> Self {
@@ -89,7 +91,9 @@ impl Committer {
                 Some(Stall { is_lack_of_room: true, .. }) => self.upkeep.no_inbox_room(&self.store),
                 _ => self.upkeep.new_inbox_room(&self.store),
             };
-            self.driver.post(inbox_room.map(Event::InboxRoom));
+            if let Some((bytes, driver)) = inbox_room.map(|bytes| (bytes, self.driver.clone())) {
+                self.store.once_counted(move || driver.post([Event::InboxRoom(bytes)]));
+            }
             if let Some(is_clean) = self.receive(requests) {
                 break is_clean;
             }
@@ -165,7 +169,9 @@ impl Committer {
         if !clients.is_empty() {
             self.store.set_key_size(self.signals.key_size());
         }
-        let stall = match self.commit(self.commands.len(), &mut clients, None) {
+        // While the disk fails, a sync of content that comes first refuses its commit with no doubt.
+        let finish: Finish = if self.stall.is_some() { |it| it.finish() } else { |it| it.finish_early() };
+        let stall = match self.commit_by(finish, self.commands.len(), &mut clients, None) {
             Ok(()) => None,
             Err(_) => self.commit_one_by_one(clients)?,
         };
@@ -235,8 +241,18 @@ impl Committer {
         Ok(())
     }
 
-    /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
     fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&Stall>) -> Result<()> {
+        self.commit_by(|it| it.finish(), commands, clients, stall)
+    }
+
+    /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
+    fn commit_by(
+        &mut self,
+        finish: Finish,
+        commands: usize,
+        clients: &mut Vec<Client>,
+        stall: Option<&Stall>,
+    ) -> Result<()> {
         // Under a stall, a commit that only looks up a repeat must change nothing.
         let network_time = self.signals.network_time().filter(|_| stall.is_none());
         let (mut commit, mut applier, mut answers) = (self.store.begin()?, Applier::default(), Vec::new());
@@ -259,7 +275,7 @@ impl Committer {
             }
             answers.push(answer);
         }
-        let finished = commit.finish();
+        let finished = finish(commit);
         self.is_client_in_doubt |= matches!(finished, Err(Error::InDoubt(_))) && !clients.is_empty();
         let (progressed, mut applied) = (finished?, applier.end_batch());
 
@@ -274,7 +290,10 @@ impl Committer {
         }
         let memory = clients.iter_mut().map(|client| mem::replace(&mut client.memory, Box::new(()))).collect();
         let inbox_room = if applied.adds_to_inbox() { self.upkeep.new_inbox_room(&self.store) } else { None };
-        Announcement { applied, progressed, memory }.make_with_room(inbox_room, &self.driver, &self.signals);
+        let mut announcement = Announcement { applied, progressed, memory };
+        announcement.make_early_part(&self.driver, &self.signals);
+        let (driver, signals) = (self.driver.clone(), self.signals.clone());
+        self.store.once_counted(move || announcement.make_with_room(inbox_room, &driver, &signals));
         clients.drain(..).zip(answers).for_each(|(mut client, answer)| self.answer(&mut client, answer));
         Ok(())
     }
@@ -291,7 +310,8 @@ impl Committer {
             answer = Err(Failure::OutcomeUnknown(cause.to_string()));
         }
         if let Some(reply) = client.reply.take() {
-            let _ = reply.send(answer);
+            // A repeat, or a refusal, may rest on a commit that is still being counted.
+            self.store.once_counted(move || drop(reply.send(answer)));
         }
     }
 

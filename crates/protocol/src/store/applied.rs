@@ -1,6 +1,6 @@
 //! What an office hears of a batch of commands that its store has applied, and in which order.
 
-use super::{Change, Command, EpochState, Stored};
+use super::{Admission, Change, Command, EpochState, Stored};
 use crate::{Office, OwnedShards, Time};
 
 /// One batch, as one process is to hear of it.
@@ -45,6 +45,14 @@ impl Applied {
 
     pub(super) fn note_shards(&mut self, owned: OwnedShards, stored: Stored) {
         self.rest.owned = Some((owned, stored.into()));
+    }
+
+    /// The new mail that comes before any other change. An office may hear of that before the batch is confirmed: it only
+    /// keys it, and sends no share before its own command is confirmed.
+    pub fn take_new_mail(&mut self) -> Self {
+        let is_new = |change: &&Change| matches!(change, Change::Accepted(all) if all.iter().any(|it| matches!(it, Admission::New(..))));
+        let count = self.changes.iter().take_while(is_new).count();
+        Self { changes: self.changes.drain(..count).collect(), ..Self::default() }
     }
 
     pub fn changes(&self) -> &[Change] {

@@ -6,9 +6,10 @@ use super::bad_sectors;
 use super::body_disk::BodyDisk;
 use super::ciphertexts::Ciphertext;
 use super::parity;
+use super::torn;
 use super::wear::Worn;
-use super::write_behind::{PendingParity, Write, WriteBehind};
-use crate::cipher::{Cipher, TAG_LEN, random};
+use super::write_behind::{PendingParity, PendingSync, Write, WriteBehind};
+use crate::cipher::{Cipher, TAG_LEN};
 use crate::database::{self, Database};
 use crate::disk::Disk;
 use crate::placed::{Copies, Part, Peers};
@@ -340,6 +341,10 @@ pub struct Bodies {
     freed_while_pinned: Vec<Range<u64>>,
     pins: Pins,
     writes: WriteBehind,
+    /// The number of the commit that its writes are for.
+    commit: u64,
+    /// A full step of zeros has been written since the last sync.
+    has_unsynced_zeros: bool,
 }
 
 impl Bodies {
@@ -352,6 +357,8 @@ impl Bodies {
             disk,
             freed_while_pinned: Vec::new(),
             pins: Pins::default(),
+            commit: 0,
+            has_unsynced_zeros: false,
         })
     }
 
@@ -367,6 +374,10 @@ impl Bodies {
         self.pins.clone()
     }
 
+    pub fn begin_commit(&mut self, number: u64) {
+        self.commit = number;
+    }
+
     /// The bytes can be read only after a sync. An error also undoes the writes since the last one.
     pub fn write(&mut self, bytes: &Bytes) -> io::Result<Extent> {
         self.write_with(bytes, None)
@@ -380,7 +391,7 @@ impl Bodies {
 
     fn write_with(&mut self, bytes: &Bytes, envelope: Option<Bytes>) -> io::Result<Extent> {
         let len = sealed_len(bytes.len()) + envelope.as_ref().map_or(0, |envelope| sealed_len(envelope.len()));
-        let (salt, blocks) = (random()?, self.space.allocate((len + parity::LEN) as u64));
+        let (salt, blocks) = (torn::salt_for(self.commit)?, self.space.allocate((len + parity::LEN) as u64));
         let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt, has_parity: true };
         self.pins.note_written(blocks.clone());
         let fits = self.disk.grow_to(blocks.end);
@@ -415,20 +426,36 @@ impl Bodies {
         Ok(())
     }
 
-    /// Call when a write or its sync has failed, or is not wanted, and before releasing its space.
     pub fn let_grow_by(&mut self, bytes: u64) {
         self.disk.let_grow_by(bytes);
     }
 
+    /// Call when a write or its sync has failed, or is not wanted, and before releasing its space.
     pub fn abandon_writes(&mut self) {
         self.writes.abandon();
         self.disk.forget_failed_writes();
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        self.disk.measure_room_afresh();
-        self.writes.finish()?;
+        self.finish_writes()?;
         self.disk.sync(&mut self.space)
+    }
+
+    fn finish_writes(&mut self) -> io::Result<()> {
+        self.has_unsynced_zeros = false;
+        self.disk.measure_room_afresh();
+        self.writes.finish()
+    }
+
+    /// As [`Self::sync`], on another thread. Call [`Self::end_sync`] next.
+    pub fn start_sync(&mut self) -> io::Result<PendingSync> {
+        self.finish_writes().map(|()| self.writes.start_sync())
+    }
+
+    pub fn end_sync(&mut self, sync: &PendingSync) {
+        if sync.wait().is_err() {
+            self.disk.doubt_zeros(&mut self.space);
+        }
     }
 
     /// Call only once no durable row names the bytes.
@@ -464,10 +491,11 @@ impl Bodies {
 
     /// Does one step of a round of erasing, and says whether the round has more.
     pub fn erase(&mut self) -> io::Result<bool> {
-        // A little is left to the kernel or the next commit. A lot would hold that commit up.
-        if self.disk.zero_some(&mut self.space)? {
+        // One step rides on the next commit's sync. More would hold that commit up.
+        if self.has_unsynced_zeros {
             self.sync()?;
         }
+        self.has_unsynced_zeros = self.disk.zero_some(&mut self.space)?;
         let has_more = self.disk.end_round_if_done(&mut self.space)?;
         // Nothing else may sync the last zeros, and so show that they were dropped.
         if !self.space.has_bytes_to_erase() {

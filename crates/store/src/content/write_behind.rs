@@ -1,4 +1,4 @@
-//! Encrypts and writes content on other threads, while the store's thread goes on with its commit.
+//! Encrypts, writes and syncs content on other threads, while the store's thread goes on with its commit.
 
 use super::parity::Sum;
 use crate::cipher::Cipher;
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use splitmesh_placement::BLOCK;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{io, mem, thread};
 
 /// A commit with less than this wakes no other thread.
@@ -35,6 +35,21 @@ impl PendingParity {
     pub fn new(offset: u64) -> Arc<Self> {
         Arc::new(Self { offset, sum: Sum::of(&[]).into() })
     }
+}
+
+/// A sync that runs on another thread. It keeps the system's number of an error.
+#[derive(Clone, Default)]
+pub struct PendingSync(Arc<OnceLock<Result<(), i32>>>);
+
+impl PendingSync {
+    pub fn wait(&self) -> io::Result<()> {
+        self.0.wait().map_err(io::Error::from_raw_os_error)
+    }
+}
+
+enum Job {
+    Write(Vec<Write>),
+    Sync(PendingSync),
 }
 
 struct Target {
@@ -75,7 +90,7 @@ pub struct WriteBehind {
     filling: Vec<Write>,
     filled_bytes: u64,
     sealed: Vec<u8>,
-    batches: (Sender<Vec<Write>>, Receiver<Vec<Write>>),
+    jobs: (Sender<Job>, Receiver<Job>),
     outcomes: (Sender<io::Result<()>>, Receiver<io::Result<()>>),
     under_way: usize,
 }
@@ -88,7 +103,7 @@ impl WriteBehind {
             filling: Vec::new(),
             filled_bytes: 0,
             sealed: Vec::new(),
-            batches: crossbeam_channel::unbounded(),
+            jobs: crossbeam_channel::unbounded(),
             outcomes: crossbeam_channel::unbounded(),
             under_way: 0,
         };
@@ -97,14 +112,18 @@ impl WriteBehind {
     }
 
     pub fn add_thread(&self) -> io::Result<()> {
-        let (target, batches, report) = (self.target.clone(), self.batches.1.clone(), self.outcomes.0.clone());
+        let (target, jobs, report) = (self.target.clone(), self.jobs.1.clone(), self.outcomes.0.clone());
         let mut sealed = Vec::new();
-        let write = move |batch: Vec<Write>| {
+        let run = move |job| match job {
             // The disk is set going as bytes pile up, so that the sync has only the last of them to wait for.
-            let outcome = target.write(batch, &mut sealed).map(|()| start_writing(&target.file));
-            report.send(outcome).ok()
+            Job::Write(batch) => {
+                report.send(target.write(batch, &mut sealed).map(|()| start_writing(&target.file))).ok()
+            }
+            Job::Sync(PendingSync(outcome)) => {
+                outcome.set(target.file.sync_data().map_err(|error| error.raw_os_error().unwrap_or(libc::EIO))).ok()
+            }
         };
-        thread::Builder::new().name("bodies".into()).spawn(move || batches.into_iter().try_for_each(write)).map(drop)
+        thread::Builder::new().name("bodies".into()).spawn(move || jobs.into_iter().try_for_each(run)).map(drop)
     }
 
     /// An error may be an earlier write's.
@@ -116,7 +135,7 @@ impl WriteBehind {
                 self.wait_for_one()?;
             }
             let batch = self.take_filling();
-            self.batches.0.send(batch).expect("it holds both ends");
+            self.jobs.0.send(Job::Write(batch)).expect("it holds both ends");
             self.under_way += 1;
         }
         Ok(())
@@ -140,6 +159,13 @@ impl WriteBehind {
             self.wait_for_one()?;
         }
         Ok(())
+    }
+
+    /// Call after [`Self::finish`].
+    pub fn start_sync(&self) -> PendingSync {
+        let sync = PendingSync::default();
+        self.jobs.0.send(Job::Sync(sync.clone())).expect("it holds both ends");
+        sync
     }
 
     /// No write is made after this returns.

@@ -14,12 +14,15 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 pub const FILE: &str = "commits";
 /// Each is a block with a count, and then a [`Note`] after its length. They take turns, so that a cut which tears one leaves
 /// the count of the last confirmed commit. They lie where format 7 had them, whose notes were longer than a block.
 const SLOTS: [u64; 2] = [0, 3 * PAGE_BYTES as u64];
-const SECOND_SLOT_UNTIL_FORMAT_5: u64 = 4096;
+/// The next block repeats a slot, so that one bad block hides no count. The first one's is where format 5 had the second slot.
+const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];
 const FIRST_PAGES_AT: u64 = 6 * PAGE_BYTES as u64;
 const COUNT_LEN: usize = 8 + TAG_LEN;
 
@@ -43,7 +46,9 @@ struct Note {
 
 pub struct CommitCount {
     dir: PathBuf,
-    file: Option<File>,
+    file: Option<Arc<File>>,
+    /// For each slot, the last count that this has synced there with all that went with it, or 0.
+    synced: Arc<[AtomicU64; 2]>,
     pub is_missing: bool,
     /// Until they are written.
     first_pages: Option<Box<[Page; 2]>>,
@@ -62,7 +67,8 @@ impl CommitCount {
                 database::FILE
             )));
         }
-        Ok(Self { dir: dir.to_owned(), file: None, is_missing: !dir.join(FILE).try_exists()?, first_pages: None })
+        let is_missing = !dir.join(FILE).try_exists()?;
+        Ok(Self { dir: dir.to_owned(), file: None, synced: Arc::default(), is_missing, first_pages: None })
     }
 
     pub fn keep_first_pages(&mut self, pages: Option<[Page; 2]>) {
@@ -72,32 +78,40 @@ impl CommitCount {
     /// Call before a commit whose totals it will not have.
     pub fn drop_totals(&mut self, commits: u64, mender: &Mender) -> io::Result<()> {
         let note = Note { commits, standing: mender.standing(), totals: Vec::new() };
-        SLOTS.iter().try_for_each(|&slot| self.write(&note, slot))
+        (0..SLOTS.len()).try_for_each(|slot| self.write(&note, slot))
     }
 
     /// Creates it if need be.
-    pub fn file(&mut self) -> io::Result<&File> {
-        let file = self.file.take().map_or_else(|| database::open_private(&self.dir.join(FILE)), Ok)?;
+    pub fn file(&mut self) -> io::Result<&Arc<File>> {
+        let file = self.file.take().map_or_else(|| database::open_private(&self.dir.join(FILE)).map(Arc::new), Ok)?;
         Ok(self.file.insert(file))
     }
 
     /// Call once so many commits have been flushed. A lone store gives the row of totals that the last one wrote.
     pub fn note(&mut self, commits: u64, totals: Option<Vec<u8>>, mender: &Mender) {
         let note = Note { commits, standing: mender.standing(), totals: totals.unwrap_or_default() };
-        // The commit stands without it, and the next one makes up for it.
-        if let Err(error) = self.write(&note, SLOTS[(commits % 2) as usize]) {
-            tracing::warn!(%error, "cannot write or sync the count of commits");
+        self.write(&note, slot_of(commits)).unwrap_or_else(|error| note.do_without(error, mender));
+    }
+
+    /// Whether [`shows_uncounted`] would hold for that commit, from its flush until its count.
+    pub fn would_show_uncounted(&self, commit: u64) -> bool {
+        let synced = self.synced[slot_of(commit)].load(SeqCst);
+        synced > 0 && synced + 2 == commit
+    }
+
+    /// As [`Self::note`], for another thread to run before the next count. Call only if it [would show](Self::would_show_uncounted).
+    pub fn note_later(&self, commits: u64, totals: Vec<u8>, mender: Arc<Mender>) -> impl FnOnce() + Send + use<> {
+        let (note, slot) = (Note { commits, standing: mender.standing(), totals }, slot_of(commits));
+        let (file, synced) = (self.file.clone().expect("it has synced a count"), self.synced.clone());
+        move || {
+            let written = note.write(&file, slot).and_then(|copied| file.sync_data().and(copied));
+            written.map_or_else(|error| note.do_without(error, &mender), |()| synced[slot].store(commits, SeqCst))
         }
     }
 
-    fn write(&mut self, note: &Note, slot: u64) -> io::Result<()> {
-        let (count, note) = (checksummed(&note.commits.to_le_bytes()), checksummed(note));
-        let mut block = [&count[..], &(note.len() as u16).to_le_bytes(), &note].concat();
-        // The kernel would have to read a block that is written in part, and so could never replace an unreadable one.
-        block.resize(PAGE_BYTES, 0);
-        self.file()?;
-        let file = self.file.as_ref().expect("it has just been opened");
-        file.write_all_at(&block, slot)?;
+    fn write(&mut self, note: &Note, slot: usize) -> io::Result<()> {
+        let file = self.file()?.clone();
+        let copied = note.write(&file, slot)?;
         let spared =
             self.first_pages.iter().try_for_each(|pages| file.write_all_at(pages.as_flattened(), FIRST_PAGES_AT));
         self.first_pages.take_if(|_| spared.is_ok());
@@ -107,18 +121,60 @@ impl CommitCount {
             database::sync_folder(&self.dir)?;
             self.is_missing = false;
         }
+        if copied.is_ok() && spared.is_ok() {
+            self.synced[slot].store(note.commits, SeqCst);
+        }
         spared
     }
 }
 
+impl Note {
+    /// Gives the outcome for the second copy, without which the count still holds.
+    fn write(&self, file: &File, slot: usize) -> io::Result<io::Result<()>> {
+        let (count, note) = (checksummed(&self.commits.to_le_bytes()), checksummed(self));
+        let mut block = [&count[..], &(note.len() as u16).to_le_bytes(), &note].concat();
+        // The kernel would have to read a block that is written in part, and so could never replace an unreadable one.
+        block.resize(PAGE_BYTES, 0);
+        let [first, second] = COPIES.map(|copy| file.write_all_at(&block, SLOTS[slot] + copy));
+        first.map(|()| second)
+    }
+
+    /// The commit stands without its count, and the next one makes up for it. Meanwhile the parity takes a lone store's in,
+    /// so that no start [undoes](super::undo) it.
+    fn do_without(&self, error: io::Error, mender: &Mender) {
+        tracing::warn!(%error, "cannot write or sync the count of commits");
+        if !self.totals.is_empty() {
+            let _ = mender.cover();
+        }
+    }
+}
+
+fn slot_of(commits: u64) -> usize {
+    (commits % 2) as usize
+}
+
 /// The last commit that may have been confirmed.
 pub fn counted(dir: &Path) -> io::Result<u64> {
+    Ok(counts(dir)?.into_iter().flatten().max().unwrap_or(0))
+}
+
+/// Whether the slot that would have that commit's count is sound, and still has the one before. A count that is only
+/// missing may have been lost.
+pub fn shows_uncounted(dir: &Path, commit: u64) -> io::Result<bool> {
+    let counts = counts(dir)?;
+    Ok(counts[slot_of(commit)].is_some_and(|count| count + 2 == commit) && counts.iter().all(|it| *it < Some(commit)))
+}
+
+/// For each slot, the latest in a sound copy.
+fn counts(dir: &Path) -> io::Result<[Option<u64>; 2]> {
     let file = match File::open(dir.join(FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(0),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok([None; _]),
         file => file?,
     };
-    let mut slots = SLOTS.into_iter().chain([SECOND_SLOT_UNTIL_FORMAT_5]);
-    slots.try_fold(0, |counted, slot| Ok(count_in(&file, slot)?.unwrap_or(0).max(counted)))
+    let [first, second] = SLOTS.map(|slot| {
+        COPIES.iter().try_fold(None, |latest, copy| count_in(&file, slot + copy).map(|count| count.max(latest)))
+    });
+    Ok([first?, second?])
 }
 
 fn count_in(file: &File, slot: u64) -> io::Result<Option<u64>> {
@@ -126,7 +182,7 @@ fn count_in(file: &File, slot: u64) -> io::Result<Option<u64>> {
     Ok(count.and_then(|count| unchecksummed(&count, FILE).ok()).map(u64::from_le_bytes))
 }
 
-/// Those that are sound, the latest last.
+/// One for each slot that is sound, the latest last.
 fn notes(dir: &Path) -> Vec<Note> {
     let note_in = |slot| {
         let mut block = [0; PAGE_BYTES];
@@ -134,8 +190,10 @@ fn notes(dir: &Path) -> Vec<Note> {
         let (len, rest) = block[COUNT_LEN..].split_first_chunk()?;
         unchecksummed::<Note>(rest.get(..u16::from_le_bytes(*len).into())?, FILE).ok()
     };
-    let mut notes = Vec::from_iter(SLOTS.into_iter().filter_map(note_in));
-    notes.sort_by_key(|note| (note.standing.position.map(|position| position.order()), note.commits));
+    let order = |note: &Note| (note.standing.position.map(|position| position.order()), note.commits);
+    let latest_in = |slot: u64| COPIES.iter().filter_map(|copy| note_in(slot + copy)).max_by_key(order);
+    let mut notes = Vec::from_iter(SLOTS.into_iter().filter_map(latest_in));
+    notes.sort_by_key(order);
     notes
 }
 

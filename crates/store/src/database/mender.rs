@@ -8,6 +8,7 @@ use super::pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, Outcome, Page, VERSIO
 use super::parity::{Image, Parity};
 use super::redo::Redo;
 use super::wal::{self, FrameBytes, Wal};
+use crate::content::write_behind::PendingSync;
 use crate::{Result, database};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub struct Mender {
     files: Mutex<Box<Files>>,
     /// Held through a flush, and taken before `files`. A member's commits go on meanwhile.
     flushing: Mutex<()>,
+    content_sync: Mutex<Option<PendingSync>>,
     /// Held through the work of a member's syncer.
     is_alone: Mutex<bool>,
     mends_reads: AtomicBool,
@@ -57,9 +59,9 @@ impl Mender {
         wal::unless_full(flushed, || redo.let_wal_stand_in(&dir, &wal))?;
         let image = Image::open(&dir)?.knowing(Written::of(&dir, Some(checksum_key)));
         let parity = Parity::open(&dir, image, checksum_key, wal.commits());
-        let (flushing, is_alone, mends_reads) = Default::default();
+        let (flushing, content_sync, is_alone, mends_reads) = Default::default();
         let files = Mutex::new(Box::new(Files { wal, redo, parity }));
-        let mender = Arc::new(Self { checksum_key, files, flushing, is_alone, mends_reads });
+        let mender = Arc::new(Self { checksum_key, files, flushing, content_sync, is_alone, mends_reads });
         let mut menders = MENDERS.lock();
         menders.retain(|_, mender| mender.strong_count() > 0);
         menders.insert(dir, Arc::downgrade(&mender));
@@ -116,7 +118,16 @@ impl Mender {
             let Files { wal, redo, .. } = &mut **self.files.lock();
             redo.begin_flush(wal)
         };
-        Ok(flush.map_or(Ok(()), |flush| flush.run().map(|end| self.files.lock().redo.end_flush(&flush, end)))?)
+        let Some(flush) = flush else { return Ok(()) };
+        let end = flush.run()?;
+        self.content_sync.lock().iter().try_for_each(PendingSync::wait)?;
+        self.files.lock().redo.end_flush(&flush, end);
+        Ok(())
+    }
+
+    /// Until the next call, a flush succeeds only once this sync has.
+    pub fn flush_beside(&self, content_sync: Option<PendingSync>) {
+        *self.content_sync.lock() = content_sync;
     }
 
     /// SQLite rolls back a commit whose flush has failed.

@@ -203,6 +203,11 @@ fn write_mended(image: &Image, number: u32, page: &Page) -> io::Result<()> {
     Ok(())
 }
 
+/// So many frames of the WAL with that salt.
+pub fn frames_taken_in(dir: &Path, salt: [u8; 8]) -> u64 {
+    Slot::latest(dir).filter(|slot| slot.position.salt == salt).map_or(0, |slot| slot.position.frames)
+}
+
 /// Writes every bad page of the database anew, or changes nothing, and says how many they were. Nothing may have it open.
 pub fn mend(dir: &Path) -> io::Result<usize> {
     let Some(slot) = Slot::latest(dir) else { return Ok(0) };

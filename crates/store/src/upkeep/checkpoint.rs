@@ -59,6 +59,7 @@ impl Store {
     /// Copies the log into the database, so that the next commit starts it afresh. A plain office loses nothing by an
     /// error. A member must start again, since its log may then lack commits that no sync has covered.
     pub fn checkpoint(&mut self) -> Result<()> {
+        self.wait_for_count();
         self.checkpointed = self.totals.commits;
         if self.was_alone != Some(true) {
             self.sync_and_count()?;

@@ -23,6 +23,8 @@ const WIPE_WITHIN: Duration = Duration::from_secs(30);
 const PRUNE_WITH_OUTBOX: Duration = Duration::from_secs(60);
 /// Between steps of packing and forgetting, so that they leave most of the thread to messages.
 const PRUNE_PAUSE: Duration = Duration::from_millis(8);
+/// On a slow disk that pause is so many times as long as a step's commit.
+const PRUNE_PAUSE_IN_COMMITS: u32 = 8;
 const LEASE_PAUSE: Duration = Duration::from_secs(1);
 const PRUNE_IDLE: Duration = Duration::from_secs(3600);
 /// While senders may be waiting for room, which another program can free.
@@ -134,7 +136,9 @@ impl Upkeep {
 
     fn prune_at(&self, store: &Store) -> Time {
         let pause = match store.totals().header.outbox_messages {
-            _ if self.has_more_to_prune || store.has_spans_to_pack() => PRUNE_PAUSE,
+            _ if self.has_more_to_prune || store.has_spans_to_pack() => {
+                PRUNE_PAUSE.max(store.packing.disk_wait * PRUNE_PAUSE_IN_COMMITS)
+            }
             0 => PRUNE_IDLE,
             _ => PRUNE_WITH_OUTBOX,
         };

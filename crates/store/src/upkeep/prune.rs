@@ -14,6 +14,8 @@ use std::time::Duration;
 const SWEEP_STEP: usize = 16;
 /// Spans beyond these are left to the next sweep.
 const MOST_COMPLETE_SPANS: usize = 10_000;
+/// One stall of the disk must not make a long step, or a long pause.
+const LONGEST_DISK_WAIT: Time = Time::from_millis(200);
 /// Running time that is not worth a commit of its own.
 const TIME_UNSTORED: Duration = Duration::from_secs(1);
 
@@ -40,6 +42,8 @@ pub struct Packing {
     sweep: Option<u64>,
     next_sweep: Time,
     next_warning: Time,
+    /// How long the last step waited for the disk, if it was beside commits that finish early.
+    pub disk_wait: Time,
 }
 
 impl Packing {
@@ -55,21 +59,36 @@ impl Store {
         !self.packing.complete.is_empty()
     }
 
-    /// Stores the running time, packs or forgets one span by `now`, and says if there may be more to do.
+    /// Stores the running time, packs or forgets a span by `now`, and says if there may be more to do. On a slow disk it
+    /// takes more spans, for half as long as their commit will take.
     pub fn prune(&mut self, now: Time) -> Result<bool> {
+        let (clock, until) = (self.clock, self.clock.now() + self.packing.disk_wait / 2);
         let mut commit = self.begin()?;
-        let has_packed = commit.pack_next(now)?;
-        let has_more = has_packed || commit.expire_keys(now)? || commit.expire_messages(now)?;
-        commit.store.has_erased_rows |= has_more && !has_packed;
+        let mut has_more = commit.prune_span(now)?;
+        while has_more && clock.now() < until {
+            has_more = commit.prune_span(now)?;
+        }
         if commit.now >= commit.totals.running_time + TIME_UNSTORED || commit.has_unstored_lapse() {
             commit.keep_time();
         }
-        commit.finish()?;
+        if commit.store.counter.is_none() {
+            return commit.finish().map(|_| has_more);
+        }
+        let began = clock.now();
+        commit.finish_early()?;
+        self.packing.disk_wait = clock.now().saturating_sub(began).min(LONGEST_DISK_WAIT);
         Ok(has_more)
     }
 }
 
 impl Commit<'_> {
+    fn prune_span(&mut self, now: Time) -> Result<bool> {
+        let has_packed = self.pack_next(now)?;
+        let has_more = has_packed || self.expire_keys(now)? || self.expire_messages(now)?;
+        self.store.has_erased_rows |= has_more && !has_packed;
+        Ok(has_more)
+    }
+
     fn pack_next(&mut self, now: Time) -> Result<bool> {
         let packing = &mut self.store.packing;
         if let Some(span) = packing.complete.pop_first() {

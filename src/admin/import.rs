@@ -215,9 +215,7 @@ fn read(roster: &Roster, csv: &Path, sites: &mut Sites, mut issuer: Option<Issue
         let name = row.text("name")?.to_owned();
         let twin = twins.add(&name, (Some(row.line), name.clone()));
         let key = match row.optional("key") {
-            None if issuer.is_some() => {
-                Ok(roster.office_named(&name).and_then(|id| roster.office(id)).map(|it| it.key))
-            }
+            None if issuer.is_some() => Ok(roster.offices_spelt_like(&name).next().map(|(_, office)| office.key)),
             _ => row.text("key")?.parse().map(Some),
         };
         let first_with_key = key.as_ref().ok().copied().flatten().map(|key| *keys.entry(key).or_insert(row.line));
@@ -323,10 +321,7 @@ pub fn run(ImportArgs { signatory, csv, invite, validity, dry_run, new_sites }: 
         report.lines.push("A dry run: nothing was signed.".into());
         return Ok(report);
     }
-    signatory.record_offices(entries)?;
-    for (mailbox, offices) in to_serve {
-        signatory.record(signatory.roster.sign_allowed_mailbox(&signatory.identity, &offices, Some(mailbox)))?;
-    }
+    signatory.record_offices_and_mailboxes(entries, to_serve)?;
     let Some(mut desk) = desk else { return signatory.hand_out(report) };
     desk.roster = signatory.roster.clone();
     desk.save()?;

@@ -137,16 +137,22 @@ impl Signatory {
     }
 
     pub fn record_offices(&mut self, entries: BTreeMap<OfficeId, OfficeEntry>) -> Result<()> {
-        let mut roster = self.roster.clone();
-        roster.apply_all(&roster.sign_offices(&self.identity, entries)?)?;
-        self.record_roster(roster)
+        self.record_offices_and_mailboxes(entries, BTreeMap::new())
     }
 
-    /// Like [`Self::record`], for a copy of the roster in which this key has signed for offices.
+    /// Both in one durable step. `to_serve` has the offices that each mailbox is to be allowed to serve.
     ///
     /// A folder that knows no office may be a backup or a later key's, so only a person can say that the network is new.
-    pub fn record_roster(&mut self, roster: Roster) -> Result<()> {
-        let is_first = !std::mem::replace(&mut self.roster, roster).has_had_office();
+    pub fn record_offices_and_mailboxes(
+        &mut self,
+        entries: BTreeMap<OfficeId, OfficeEntry>,
+        to_serve: BTreeMap<OfficeId, Vec<OfficeId>>,
+    ) -> Result<()> {
+        let is_first = !self.roster.has_had_office();
+        self.roster.apply_all(&self.roster.sign_offices(&self.identity, entries)?)?;
+        for (mailbox, offices) in to_serve {
+            self.roster.apply_all(&self.roster.sign_allowed_mailbox(&self.identity, &offices, Some(mailbox))?)?;
+        }
         self.record(Ok(Vec::new()))?;
         if is_first && self.roster.awaits_first_voters() {
             let option = |name, path: &Option<PathBuf>| path.as_ref().map(|it| format!(" --{name} {}", it.display()));

@@ -13,8 +13,8 @@ pub struct NewSites {
 }
 
 impl NewSites {
-    pub fn meant(site: Option<String>) -> Self {
-        Self { meant: Vec::from_iter(site) }
+    pub fn meant(sites: impl Iterator<Item = String>) -> Self {
+        Self { meant: sites.collect() }
     }
 }
 

@@ -14,9 +14,9 @@ use crate::output::plain;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use splitmesh_invitation::{Application, Code};
-use splitmesh_roster::names::spelling;
+use splitmesh_roster::names::{Twins, check_new_name, spelling};
 use splitmesh_roster::{Member, OfficeEntry, OfficeId, PublicKey, Roster};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const WATCH_PAUSE: Duration = Duration::from_secs(3);
@@ -88,12 +88,16 @@ fn round(args: &ApproveArgs, problems: &mut Vec<anyhow::Error>) -> Result<Option
     let mut desk = Desk::open(args.signatory.dir())?;
     // A reception that has lost its board takes no application until it has it again.
     let counts = desk.post()?;
-    let admissions = match args.codes.is_empty() {
+    let mut admissions = match args.codes.is_empty() {
         true => preapproved(&desk, &counts)?,
         false => {
             args.codes.iter().map(|code| with_code(&desk, *code, args.expected.as_deref())).collect::<Result<_>>()?
         }
     };
+    admissions.sort_by_key(|it| it.place);
+    let is_contested = |pair: &[Admission]| pair[0].place == pair[1].place && pair[0].code != pair[1].code;
+    ensure!(!admissions.windows(2).any(is_contested), "two of those codes are for one office, so nothing was signed");
+    admissions.dedup_by_key(|it| it.place);
     if admissions.is_empty() {
         return Ok(None);
     }
@@ -118,7 +122,7 @@ fn preapproved(desk: &Desk, counts: &BTreeMap<PublicKey, usize>) -> Result<Vec<A
     let first = |(place, entry): (usize, &Entry)| {
         let applications = filed.remove(&entry.key)?;
         let enrolled = applications.iter().find(|it| enrolled_as(&desk.roster, entry, it).is_some());
-        let application = enrolled.or(applications.first())?.clone();
+        let application = enrolled.or(applications.first().filter(|_| unix_now() < entry.expires))?.clone();
         Some(Admission { place, application, code: None, rivals: applications.len() - 1 })
     };
     Ok(due.into_iter().filter_map(first).collect())
@@ -155,37 +159,70 @@ fn with_code(desk: &Desk, code: Code, expected: Option<&str>) -> Result<Admissio
 fn enrolled_as(roster: &Roster, entry: &Entry, application: &Application) -> Option<OfficeId> {
     let Some(Member::Office(id)) = roster.member(&application.key) else { return None };
     let is_own = |office: &OfficeEntry| match entry.succeeds {
-        Some(former) => office.former_keys.contains(&former),
+        Some(former) => office.former_keys.contains(&former.key),
         None => spelling(&office.name) == spelling(&entry.name),
     };
     (!entry.is_open() || roster.enrolled_office(id).is_some_and(is_own)).then_some(id)
 }
 
-/// Signs for one office in `roster`, which is as before if that fails. Gives the mailbox that it is to have.
-fn sign(
-    roster: &mut Roster,
-    signatory: &Signatory,
-    entry: &Entry,
-    application: &Application,
-) -> Result<Option<OfficeId>> {
-    let (identity, name) = (&signatory.identity, &entry.name);
-    let mailbox_of = |roster: &Roster, id| roster.allowed_mailbox(id).or(roster.mailbox(id).map(|it| it.office()));
-    if let Some(id) = enrolled_as(roster, entry, application) {
-        return Ok(entry.mailbox.or(mailbox_of(roster, id)));
+/// What is to be signed. It is signed at once, since each signing checks all of the roster's names.
+struct Batch<'a> {
+    roster: &'a Roster,
+    sites: Sites,
+    names: Twins<String>,
+    keys: BTreeSet<PublicKey>,
+    next_id: OfficeId,
+    entries: BTreeMap<OfficeId, OfficeEntry>,
+    /// By mailbox.
+    to_serve: BTreeMap<OfficeId, Vec<OfficeId>>,
+}
+
+impl<'a> Batch<'a> {
+    fn new(roster: &'a Roster, meant: NewSites) -> Self {
+        let mut names = Twins::default();
+        roster.offices().for_each(|(_, office)| _ = names.add(&office.name, office.name.clone()));
+        let (keys, entries, to_serve) = Default::default();
+        Self {
+            roster,
+            sites: Sites::new(roster, meant),
+            names,
+            keys,
+            next_id: roster.next_office_id(),
+            entries,
+            to_serve,
+        }
     }
-    ensure!(entry.is_open(), "the key that used the invitation for {name} is no longer enrolled: invite it again");
-    ensure!(unix_now() < entry.expires, "the invitation for {name} has expired: invite it again");
-    let meant = NewSites::meant(entry.details.site.clone());
-    let (id, office) = judge(roster, entry, application.key, &mut Sites::new(roster, meant))?;
-    let id = id.unwrap_or(roster.next_office_id());
-    let mailbox = entry.mailbox.or(mailbox_of(roster, id)).filter(|mailbox| roster.office(*mailbox).is_some());
-    let mut next = roster.clone();
-    next.apply_all(&next.sign_offices(identity, BTreeMap::from([(id, office)]))?)?;
-    if mailbox.is_some_and(|mailbox| !next.may_serve(mailbox, id)) {
-        next.apply_all(&next.sign_allowed_mailbox(identity, &[id], mailbox)?)?;
+
+    /// Gives the mailbox that the office is to have.
+    fn add(&mut self, entry: &Entry, application: &Application) -> Result<Option<OfficeId>> {
+        let (roster, name) = (self.roster, &entry.name);
+        let mailbox_of = |id| {
+            let present = roster.allowed_mailbox(id).or(roster.mailbox(id).map(|it| it.office()));
+            entry.mailbox.or(present).filter(|mailbox| roster.office(*mailbox).is_some())
+        };
+        if let Some(id) = enrolled_as(roster, entry, application) {
+            return Ok(mailbox_of(id));
+        }
+        ensure!(entry.is_open(), "the key that used the invitation for {name} is no longer enrolled: invite it again");
+        ensure!(unix_now() < entry.expires, "the invitation for {name} has expired: invite it again");
+        let (id, office) = judge(roster, entry, application.key, &mut self.sites)?;
+        let is_taken = self.keys.contains(&office.key) || id.is_some_and(|id| self.entries.contains_key(&id));
+        ensure!(!is_taken, "{name}, or the machine that applies for it, has used another invitation too");
+        if id.is_none() {
+            check_new_name(name, self.names.add(name, name.clone()).as_deref())?;
+        }
+        let id = id.unwrap_or_else(|| {
+            let new = self.next_id;
+            self.next_id.0 += 1;
+            new
+        });
+        self.keys.insert(office.key);
+        self.entries.insert(id, office);
+        if let Some(mailbox) = mailbox_of(id).filter(|mailbox| !roster.may_serve(*mailbox, id)) {
+            self.to_serve.entry(mailbox).or_default().push(id);
+        }
+        Ok(mailbox_of(id))
     }
-    *roster = next;
-    Ok(mailbox)
 }
 
 /// If any code fails, nothing is signed.
@@ -195,10 +232,11 @@ fn enrol(
     admissions: Vec<Admission>,
     problems: &mut Vec<anyhow::Error>,
 ) -> Result<Vec<Admission>> {
-    let (mut roster, mut admitted) = (signatory.roster.clone(), Vec::new());
+    let meant = NewSites::meant(admissions.iter().filter_map(|it| desk.book.entries[it.place].details.site.clone()));
+    let (mut batch, mut admitted) = (Batch::new(&signatory.roster, meant), Vec::new());
     for admission in admissions {
         let entry = &mut desk.book.entries[admission.place];
-        match sign(&mut roster, signatory, entry, &admission.application) {
+        match batch.add(entry, &admission.application) {
             Ok(mailbox) => {
                 (entry.mailbox, entry.state) = (mailbox, State::Used(admission.application.clone(), admission.code));
                 admitted.push(admission);
@@ -210,7 +248,8 @@ fn enrol(
     for Admission { application, .. } in &admitted {
         recovery::lodge(desk.dir(), &desk.identity, application)?;
     }
-    signatory.record_roster(roster)?;
+    let Batch { entries, to_serve, .. } = batch;
+    signatory.record_offices_and_mailboxes(entries, to_serve)?;
     desk.roster = signatory.roster.clone();
     desk.save().map(|()| admitted)
 }

@@ -6,7 +6,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_durable::Access;
 use splitmesh_invitation::{Application, Board, Card, Code, Standing, Welcome, seal_roster};
-use splitmesh_roster::{Identity, OfficeId, PublicKey, Roster};
+use splitmesh_node::folder::Folder;
+use splitmesh_roster::{Identity, OfficeEntry, OfficeId, PublicKey, Roster};
 use splitmesh_store::ValueKey;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -36,11 +37,23 @@ pub struct Entry {
     pub name: String,
     pub details: Details,
     pub mailbox: Option<OfficeId>,
-    /// The key that it replaces. It is worth nothing once the office has another.
-    pub succeeds: Option<PublicKey>,
+    pub succeeds: Option<Predecessor>,
     pub is_preapproved: bool,
     pub expires: u64,
     pub state: State,
+}
+
+/// An invitation is worth nothing once this has changed. Whoever seizes an office may find its successor's line there.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub key: PublicKey,
+    pub is_revoked: bool,
+}
+
+impl Predecessor {
+    pub fn of(office: &OfficeEntry) -> Self {
+        Self { key: office.key, is_revoked: office.revoked }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,9 +109,15 @@ pub fn read_sealed<T: DeserializeOwned>(path: &Path, delegate: &Identity) -> Res
         .with_context(|| format!("{} is damaged, or another key's: restore it from a backup", path.display()))
 }
 
+/// The delegate's own user must be able to use what a command under `sudo` has made.
+pub fn create_subfolder(path: &Path) -> std::io::Result<()> {
+    splitmesh_durable::create_folder(path)?;
+    Folder::at(splitmesh_durable::folder_of(path)).give_to_owner(path)
+}
+
 pub fn write_sealed(path: &Path, delegate: &Identity, value: &impl Serialize) -> Result<()> {
     let sealed = ValueKey::derive(SEAL, &delegate.seed()).seal(&serde_json::to_string(value)?);
-    splitmesh_durable::create_folder(splitmesh_durable::folder_of(path))
+    create_subfolder(splitmesh_durable::folder_of(path))
         .and_then(|()| splitmesh_durable::replace(path, Access::Private, &sealed))
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -3,7 +3,7 @@
 //! A desk has a lock of its own, which is taken before the signatory's. No call is made under the signatory's, or a
 //! seized reception could hold up a revocation.
 
-use super::book::{Book, Place, read_sealed, write_sealed};
+use super::book::{Book, Place, create_subfolder, read_sealed, write_sealed};
 use super::{LONGEST_TRANSFER, Role, TRANSFER_TIME, call_reception, unix_now};
 use crate::admin::joining::Call;
 use crate::admin::signatory::SignatoryArgs;
@@ -67,7 +67,7 @@ impl Desk {
         let signatory = || delegate::open(SignatoryArgs::at(dir));
         let (identity, own) = (signatory()?.identity, dir.join(FOLDER));
         let take_turn = || {
-            splitmesh_durable::create_folder(&own)?;
+            create_subfolder(&own)?;
             File::open(&own).and_then(|turn| turn.lock().map(|()| turn))
         };
         let turn = take_turn().with_context(|| format!("cannot lock {}", own.display()))?;

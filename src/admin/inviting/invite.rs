@@ -1,6 +1,6 @@
 //! `splitmesh delegate invite` and `invitations`, and the invitations of `delegate import`.
 
-use super::book::{Entry, State};
+use super::book::{Entry, Predecessor, State};
 use super::desk::Desk;
 use super::{date, unix_now};
 use crate::admin::Report;
@@ -115,7 +115,7 @@ impl<'a> Issuer<'a> {
         let (Desk { book, identity, roster, .. }, now) = (&mut *self.desk, unix_now());
         let Wish { name, mut details, mut mailbox, succeeds } = wish;
         ensure!(mailbox.is_none() || mailbox != succeeds, "an office cannot be its own mailbox");
-        let succeeds = succeeds.and_then(|id| roster.enrolled_office(id)).map(|office| office.key);
+        let succeeds = succeeds.and_then(|id| roster.enrolled_office(id)).map(Predecessor::of);
         if succeeds.is_none() {
             let twin = self.names.add(&name, name.clone()).filter(|twin| spelling(twin) != spelling(&name));
             check_new_name(&name, twin.as_deref())?;
@@ -164,8 +164,10 @@ pub fn judge(
             _ => bail!("the key that applies for {name:?} is not a new one"),
         };
     };
-    let (id, _) = (roster.office_ever_with(former).filter(|(_, office)| office.key == former))
-        .with_context(|| format!("{name} has had another successor since this invitation was made"))?;
+    let (id, _) = (roster.office_ever_with(former.key).filter(|(_, office)| Predecessor::of(office) == former))
+        .with_context(|| {
+            format!("{name} has been revoked or succeeded since this invitation was made: invite it again")
+        })?;
     ensure!(roster.member(&key).is_none() && !roster.was_revoked(&key), "the successor's key is not a new one");
     let office = roster.entry_for(id, Some(key)).with_context(|| format!("there is no office {name}"))?;
     Ok((Some(id), entry.details.amend(roster, office, sites)?))
@@ -226,18 +228,17 @@ pub fn run(args: InviteArgs) -> Result<Report> {
 fn withdraw(mut desk: Desk, name: &str) -> Result<Report> {
     let latest = desk.book.entries.iter_mut().rfind(|entry| spelling(&entry.name) == spelling(name));
     let entry = latest.with_context(|| format!("there is no invitation for {name:?}"))?;
-    ensure!(
-        !matches!(entry.state, State::Used(..)) && entry.succeeds == present_key(&desk.roster, entry),
-        "{name:?} has been enrolled since it was invited: to end that, revoke it"
-    );
+    ensure!(!matches!(entry.state, State::Used(..)), "{name:?} has used its invitation: to end that, revoke it");
     entry.state = State::Withdrawn;
     desk.save()?;
     let json = json!({ "name": name, "posted": announce(&desk) });
-    Ok(Report::new(format!("The invitation for {name} is withdrawn, and nobody can be enrolled with it."), json))
-}
-
-fn present_key(roster: &Roster, entry: &Entry) -> Option<PublicKey> {
-    roster.offices_spelt_like(&entry.name).next().map(|(_, office)| office.key)
+    let mut report =
+        Report::new(format!("The invitation for {name} is withdrawn, and enrols nobody from now on."), json);
+    let is_enrolled = desk.roster.offices_spelt_like(name).any(|(_, office)| !office.revoked);
+    report
+        .lines
+        .extend(is_enrolled.then(|| format!("The key that {name} has in the roster stays, until you revoke it.")));
+    Ok(report)
 }
 
 /// It shows no code, since one that is not read out by the office proves nothing.

@@ -39,7 +39,7 @@ def interception(net):
     line = net.invite("Goma")
     thiefs, own = net.apply("thief", line), net.apply("Goma", line)
     wrong = own[:-1] + ("1" if own[-1] == "0" else "0")
-    for args in (wrong,), (own, wrong), (own, "--for", "Used"):
+    for args in (wrong,), (own, wrong), (own, thiefs), (own, "--for", "Used"):
         if net.delegate("approve", *args, must=False, show=True).returncode != 1:
             return f"{args} is approved"
     net.delegate("approve")
@@ -60,6 +60,11 @@ def interception(net):
         return "an old invitation replaces a later successor"
     if net.admit("Goma", "--successor", folder="next")["key"] in (key, None):
         return "--successor does not replace a key"
+    net.apply("finder", found := net.invite("Goma", "--successor", "--preapproved"))
+    net.delegate("revoke", "Goma", must=False)
+    net.delegate("approve", must=False, show=True)
+    if not net.office_in("delegate", "Goma")["revoked"] or net.invite("Goma") == found:
+        return "a successor's line from before a seizure still works"
 
 
 def preapproval(net):
@@ -72,6 +77,11 @@ def preapproval(net):
     net.delegate("approve", show=True)
     if net.join("Bukavu", line).returncode != 0 or "used already" not in net.join("second", line).err:
         return "a preapproved invitation does not work once"
+    for folder, name in ("greedy", "Kalemie"), ("greedy", "Kisangani"), ("Beni", "Beni"):
+        net.apply(folder, net.invite(name, "--preapproved"))
+    net.delegate("approve", show=True)
+    if [bool(net.office_in("delegate", name)) for name in ("Kalemie", "Kisangani", "Beni")] != [True, False, True]:
+        return "one key gets two names, or holds up another office"
 
 
 def another_agency(net):

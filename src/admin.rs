@@ -25,7 +25,7 @@ mod signatory;
 mod sites;
 
 pub use first_voters::state_local_voters;
-pub use inviting::{join, reception};
+pub use inviting::{join, porch, reception};
 pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK, start_advice};
 pub use publishing::can_publish;
 pub use roster::{twin_warnings, unfinished};

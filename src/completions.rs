@@ -1,4 +1,4 @@
-//! `splitmesh completions`.
+//! `splitmesh completions`, and the manual pages for the package.
 
 use clap::CommandFactory;
 use std::io::Write;
@@ -14,5 +14,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut crate::Cli::command(), "splitmesh", &mut script);
     std::io::stdout().write_all(&script)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn write_manual(folder: &std::path::Path) -> anyhow::Result<ExitCode> {
+    std::fs::create_dir_all(folder)?;
+    clap_mangen::generate_to(crate::Cli::command(), folder)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -103,6 +103,9 @@ enum Command {
     Admin(Box<admin::Command>),
     /// Print a shell's completion script
     Completions(completions::Args),
+    /// Write the manual pages into a folder
+    #[command(hide = true)]
+    Manual { folder: std::path::PathBuf },
 }
 
 impl Command {
@@ -113,7 +116,10 @@ impl Command {
         match self {
             Self::Demo => demo::run(),
             Self::Up(args) => up::run(args),
-            Self::Office(args) => node::run(args, splitmesh_office::run),
+            Self::Office(args) => node::run(args, |dir| {
+                admin::porch::wait_until_ready(dir)?;
+                splitmesh_office::run(dir)
+            }),
             Self::Relay(args) => node::run(args, splitmesh_node::relay::run),
             Self::Join(args) => admin::join::run(args),
             Self::Reception(args) => node::run(args, admin::reception::run),
@@ -135,6 +141,7 @@ impl Command {
             Self::Repair(args) => repair::run(args),
             Self::Admin(command) => admin::run(*command),
             Self::Completions(args) => completions::run(args),
+            Self::Manual { folder } => completions::write_manual(&folder),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `invite`, `approve`, `recovery` | At the delegate, on its `book` and through its `desk` |
 //! | `reception` | On a host that faces the internet |
-//! | `join`, `applicant` | At the new office |
+//! | `join`, `porch`, `applicant` | At the new office |
 
 pub mod applicant;
 pub mod approve;
@@ -12,6 +12,7 @@ mod book;
 pub mod desk;
 pub mod invite;
 pub mod join;
+pub mod porch;
 pub mod reception;
 pub mod recovery;
 

@@ -20,7 +20,7 @@ pub const UNLOCKED_ADVICE: &str = "To keep a secret off this disk, use `splitmes
 const CHOICES: &str =
     "  --key-file FILE    each start reads a secret from FILE, which belongs on a stick or a network share
   --credential FILE  systemd passes the secret in FILE to the service, and can bind it to a TPM
-  --passphrase       each start asks on a terminal, so it cannot run as a service
+  --passphrase       each start asks on a terminal, or with the package on the office's page
   --unlocked         a start needs nothing, and whoever takes this disk has the key (or SPLITMESH_UNLOCKED=1)";
 
 #[derive(clap::Subcommand)]
@@ -218,7 +218,9 @@ pub fn run(command: Command) -> Result<Report> {
 /// What a start on another machine, or as a service, needs besides the folder.
 pub fn start_advice(place: &KeyPlace) -> String {
     match place {
-        KeyPlace::Passphrase => "Each start asks for the key's passphrase, so it cannot run as a service.".into(),
+        KeyPlace::Passphrase => {
+            "Each start asks for the key's passphrase: the package's service does so on its page.".into()
+        }
         KeyPlace::File(path) => format!("Each start reads the key's secret from {}.", path.display()),
         KeyPlace::Credential => {
             "Each start needs the key's secret as the systemd credential `splitmesh-key`: see encryption.md.".into()

@@ -191,6 +191,21 @@ export class Tab {
  * @param {{ token?: string, width?: number, locale?: string, hasTouch?: boolean }} options
  */
 export async function open(office, { token, width = 1200, locale = "en-GB", hasTouch = false } = {}) {
+  const tab = await newTab(office, { width, locale, hasTouch });
+  const { page, proxy } = tab;
+  await page.goto(splitmesh(office, ["page"]).replace(office.api, proxy.url));
+  if (token !== "") {
+    await unlock(page, token ?? (await readFile(join(office.dir, "token"), "utf8")).trim());
+    await page.locator("#holder, .notice").filter({ visible: true }).waitFor();
+  }
+  return tab;
+}
+
+/**
+ * A tab that is on no page yet.
+ * @param {Pick<Office, "api" | "token">} office
+ */
+export async function newTab(office, { width = 1200, locale = "en-GB", hasTouch = false } = {}) {
   const proxy = await new Proxy(office.api).start();
   proxies.push(proxy);
   const page = await browser.newPage({ viewport: { width, height: 720 }, locale, hasTouch });
@@ -205,11 +220,6 @@ export async function open(office, { token, width = 1200, locale = "en-GB", hasT
     if (dialog.type() !== "beforeunload") complaints.push(`a script ran: ${dialog.message()}`);
     dialog.accept();
   });
-  await page.goto(splitmesh(office, ["page"]).replace(office.api, proxy.url));
-  if (token !== "") {
-    await unlock(page, token ?? (await readFile(join(office.dir, "token"), "utf8")).trim());
-    await page.locator("#holder, .notice").filter({ visible: true }).waitFor();
-  }
   return new Tab(page, proxy);
 }
 

@@ -7,6 +7,7 @@
 //! | `outbox`, `inbox` | Sending mail, and reading it |
 //! | `monitoring`, `admin` | How the office and the fleet are doing; the roster, backups and audits |
 //! | `page`, `mail` | The staff page's files, and the office's side of it |
+//! | `porch` | The page of an office that has yet to join, or to be unlocked |
 //! | `members` | Several processes that answer as one office |
 //! | `state`, `office`, `http` | What handlers share: their state, the way to the store, and bodies and parameters |
 //! | `types`, `error` | The JSON |
@@ -22,6 +23,7 @@ mod monitoring;
 mod office;
 mod outbox;
 mod page;
+pub mod porch;
 mod routes;
 mod server;
 mod state;

@@ -17,7 +17,10 @@ macro_rules! asset {
     };
 }
 
-const FILES: &[(&str, &str, &str)] = &[
+/// A path, a content type and a body.
+type File = (&'static str, &'static str, &'static str);
+
+const FILES: &[File] = &[
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     asset!("style.css", "text/css; charset=utf-8"),
     asset!("icon.svg", "image/svg+xml"),
@@ -46,8 +49,24 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("words/fr.js", SCRIPT),
 ];
 
+/// The first-run page borrows the others' styles and scripts.
+const PORCH_FILES: &[File] = &[
+    ("/", "text/html; charset=utf-8", include_str!("page/porch.html")),
+    asset!("porch.css", "text/css; charset=utf-8"),
+    asset!("porch.js", SCRIPT),
+    asset!("words/porch.js", SCRIPT),
+];
+
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.iter().fold(Router::new(), |router, &(path, content_type, body)| {
+    serving(FILES.iter())
+}
+
+pub fn porch_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    serving(FILES.iter().filter(|(path, ..)| *path != "/").chain(PORCH_FILES))
+}
+
+fn serving<S: Clone + Send + Sync + 'static>(files: impl Iterator<Item = &'static File>) -> Router<S> {
+    files.fold(Router::new(), |router, &(path, content_type, body)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),
             (header::CONTENT_SECURITY_POLICY, POLICY),

@@ -172,6 +172,11 @@ impl Folder {
             .with_context(|| format!("cannot write {}", self.settings_path().display()))
     }
 
+    pub fn asks_for_passphrase(&self) -> bool {
+        self.key_place().is_ok_and(|place| place == Some(KeyPlace::Passphrase))
+            && std::env::var_os(key_file::SECRET_VARIABLE).is_none()
+    }
+
     /// Once this has passed, [`Self::identity`] asks for nothing.
     pub fn unlock(&self, secret: Secret) -> Result<Identity> {
         key_file::decode(&read_text(&self.identity_path())?, &self.identity_path(), Some(secret))

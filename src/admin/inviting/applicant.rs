@@ -64,6 +64,10 @@ impl Applicant {
         Ok(applicant)
     }
 
+    pub fn is_unfinished(folder: &Folder) -> bool {
+        progress(folder).is_ok_and(|progress| progress.is_some_and(|it| !it.is_finished))
+    }
+
     fn settings(&self) -> Result<OfficeSettings> {
         let own = self.folder.settings_path().exists().then(|| self.folder.settings()).transpose()?;
         let own: OfficeSettings = own.unwrap_or_default();
@@ -119,6 +123,7 @@ impl Applicant {
         let make = || folder.create_if_packaged().and_then(|()| splitmesh_durable::create_folder(folder.path()));
         make().with_context(|| format!("cannot make {}", folder.path().display()))?;
         let _turn = folder.lock()?;
+        ensure!(!folder.identity_path().exists(), "another join has just made a key in this folder");
         let has_mail =
             folder.data_path().read_dir().is_ok_and(|files| files.flatten().any(|it| it.file_name() != "lost+found"));
         ensure!(

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use unicode_normalization::UnicodeNormalization;
 
 /// Names a file with the secret, wherever that is otherwise kept.
-const SECRET_VARIABLE: &str = "SPLITMESH_KEY_FILE";
+pub const SECRET_VARIABLE: &str = "SPLITMESH_KEY_FILE";
 const CREDENTIAL: &str = "splitmesh-key";
 const SHORTEST_SECRET: usize = 12;
 const LONGEST_SECRET: u64 = 4096;

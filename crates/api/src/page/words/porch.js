@@ -1,0 +1,138 @@
+// The words of the first-run page. The translations are model-made, and no speaker has reviewed them.
+
+const en = {
+  joinTitle: "Join your agency's network",
+  joinText: "Paste the invitation that headquarters has sent to this office.",
+  invitation: "Invitation",
+  user: "Your name, in one word of the letters a to z (optional)",
+  proxy: "Proxy, if you were given one",
+  next: "Continue",
+  lockTitle: "Lock this office's mail",
+  lockText:
+    "Choose five random words or more. This page asks for them whenever the computer has been off, and no mail moves until then. Do not keep them near the computer.",
+  passphrase: "Passphrase",
+  again: "The same again",
+  differ: "The two differ. Type both again.",
+  codeTitle: "Read this code to headquarters",
+  codeText:
+    "Call someone there who knows you. This page goes on by itself once they have approved it. If you close it, paste the same invitation again.",
+  joinedTitle: "This office has joined",
+  joinedText: "This is your token, with which you sign in from now on. Keep it safe: it is shown only this once.",
+  open: "I have kept it: open the mail",
+  unlockTitle: "This office is locked",
+  unlockText: "No mail moves until you enter its passphrase.",
+  unlock: "Unlock",
+  wrong_passphrase: "That is not this office's passphrase.",
+  bad_line: "That is not a whole invitation. Copy all of it again.",
+  unknown: "This invitation is not known. Ask headquarters for a new one.",
+  expired: "This invitation has expired. Ask headquarters for a new one.",
+  used: "This invitation has been used already. If that was not your office, tell headquarters at once.",
+  withdrawn: "Headquarters has withdrawn this invitation. Ask for a new one.",
+  crowded: "Too many other computers have used this invitation. Tell headquarters, and ask for a new one.",
+  unreachable: "Headquarters cannot be reached. Check the internet connection. This page keeps trying.",
+  silent: "The office's program does not answer. This page keeps trying.",
+};
+
+/** @type {typeof en} */
+const fr = {
+  joinTitle: "Rejoindre le réseau de votre organisation",
+  joinText: "Collez l'invitation que le siège a envoyée à ce bureau.",
+  invitation: "Invitation",
+  user: "Votre nom, en un mot sans accents (facultatif)",
+  proxy: "Proxy, si on vous en a indiqué un",
+  next: "Continuer",
+  lockTitle: "Verrouiller le courrier de ce bureau",
+  lockText:
+    "Choisissez au moins cinq mots au hasard. Cette page les demande chaque fois que l'ordinateur a été éteint, et aucun courrier ne circule avant. Ne les gardez pas près de l'ordinateur.",
+  passphrase: "Phrase secrète",
+  again: "La même, encore une fois",
+  differ: "Les deux sont différentes. Retapez-les.",
+  codeTitle: "Lisez ce code au siège",
+  codeText:
+    "Appelez-y quelqu'un qui vous connaît. Cette page continue d'elle-même après leur accord. Si vous la fermez, collez à nouveau la même invitation.",
+  joinedTitle: "Ce bureau a rejoint le réseau",
+  joinedText:
+    "Voici votre jeton, qui vous servira désormais à vous connecter. Gardez-le en lieu sûr : il n'est affiché qu'une fois.",
+  open: "Je l'ai gardé : ouvrir le courrier",
+  unlockTitle: "Ce bureau est verrouillé",
+  unlockText: "Aucun courrier ne circule tant que vous n'avez pas saisi sa phrase secrète.",
+  unlock: "Déverrouiller",
+  wrong_passphrase: "Ce n'est pas la phrase secrète de ce bureau.",
+  bad_line: "Ce n'est pas une invitation complète. Copiez-la à nouveau en entier.",
+  unknown: "Cette invitation est inconnue. Demandez-en une nouvelle au siège.",
+  expired: "Cette invitation a expiré. Demandez-en une nouvelle au siège.",
+  used: "Cette invitation a déjà servi. Si ce n'était pas votre bureau, prévenez aussitôt le siège.",
+  withdrawn: "Le siège a retiré cette invitation. Demandez-en une nouvelle.",
+  crowded: "Trop d'autres ordinateurs ont utilisé cette invitation. Prévenez le siège et demandez-en une nouvelle.",
+  unreachable: "Le siège est injoignable. Vérifiez la connexion à Internet. Cette page continue d'essayer.",
+  silent: "Le programme du bureau ne répond pas. Cette page continue d'essayer.",
+};
+
+/** @type {typeof en} */
+const es = {
+  joinTitle: "Unirse a la red de su organización",
+  joinText: "Pegue la invitación que la sede ha enviado a esta oficina.",
+  invitation: "Invitación",
+  user: "Su nombre, en una palabra sin acentos (opcional)",
+  proxy: "Proxy, si le han indicado uno",
+  next: "Continuar",
+  lockTitle: "Proteger el correo de esta oficina",
+  lockText:
+    "Elija cinco palabras al azar o más. Esta página las pide cada vez que el ordenador ha estado apagado, y hasta entonces no circula el correo. No las guarde cerca del ordenador.",
+  passphrase: "Frase secreta",
+  again: "La misma, otra vez",
+  differ: "Las dos no coinciden. Escríbalas de nuevo.",
+  codeTitle: "Lea este código a la sede",
+  codeText:
+    "Llame a alguien de allí que le conozca. Esta página sigue sola cuando lo aprueben. Si la cierra, pegue otra vez la misma invitación.",
+  joinedTitle: "Esta oficina ya está en la red",
+  joinedText: "Este es su token, con el que iniciará sesión desde ahora. Guárdelo bien: solo se muestra esta vez.",
+  open: "Ya lo he guardado: abrir el correo",
+  unlockTitle: "Esta oficina está bloqueada",
+  unlockText: "El correo no circula hasta que escriba su frase secreta.",
+  unlock: "Desbloquear",
+  wrong_passphrase: "Esa no es la frase secreta de esta oficina.",
+  bad_line: "Esa no es una invitación completa. Cópiela entera otra vez.",
+  unknown: "Esta invitación no se conoce. Pida otra a la sede.",
+  expired: "Esta invitación ha caducado. Pida otra a la sede.",
+  used: "Esta invitación ya se ha usado. Si no fue su oficina, avise enseguida a la sede.",
+  withdrawn: "La sede ha retirado esta invitación. Pida otra.",
+  crowded: "Demasiados ordenadores han usado esta invitación. Avise a la sede y pida otra.",
+  unreachable: "No se puede contactar con la sede. Compruebe la conexión a Internet. Esta página sigue intentándolo.",
+  silent: "El programa de la oficina no responde. Esta página sigue intentándolo.",
+};
+
+/** @type {typeof en} */
+const ar = {
+  joinTitle: "الانضمام إلى شبكة منظمتك",
+  joinText: "الصق الدعوة التي أرسلها المقر إلى هذا المكتب.",
+  invitation: "الدعوة",
+  user: "اسمك في كلمة واحدة بحروف لاتينية (اختياري)",
+  proxy: "الخادم الوكيل، إن أُعطي لك",
+  next: "متابعة",
+  lockTitle: "قفل بريد هذا المكتب",
+  lockText:
+    "اختر خمس كلمات عشوائية أو أكثر. تطلبها هذه الصفحة بعد كل إطفاء للحاسوب، ولا ينتقل البريد قبل إدخالها. لا تحتفظ بها قرب الحاسوب.",
+  passphrase: "عبارة المرور",
+  again: "أعد كتابتها",
+  differ: "العبارتان مختلفتان. اكتبهما من جديد.",
+  codeTitle: "اقرأ هذا الرمز على المقر",
+  codeText: "اتصل بشخص هناك يعرفك. تتابع هذه الصفحة تلقائيًا بعد الموافقة. إذا أغلقتها فالصق الدعوة نفسها مرة أخرى.",
+  joinedTitle: "انضم هذا المكتب إلى الشبكة",
+  joinedText: "هذا رمزك الذي تسجّل به الدخول من الآن. احفظه في مكان آمن، فلن يُعرض مرة أخرى.",
+  open: "حفظته: افتح البريد",
+  unlockTitle: "هذا المكتب مقفل",
+  unlockText: "لا ينتقل البريد حتى تُدخل عبارة المرور.",
+  unlock: "فتح القفل",
+  wrong_passphrase: "هذه ليست عبارة مرور هذا المكتب.",
+  bad_line: "هذه ليست دعوة كاملة. انسخها كلها من جديد.",
+  unknown: "هذه الدعوة غير معروفة. اطلب دعوة جديدة من المقر.",
+  expired: "انتهت صلاحية هذه الدعوة. اطلب دعوة جديدة من المقر.",
+  used: "استُخدمت هذه الدعوة من قبل. إن لم يكن مكتبك من استخدمها فأبلغ المقر فورًا.",
+  withdrawn: "سحب المقر هذه الدعوة. اطلب دعوة جديدة.",
+  crowded: "استخدمت حواسيب أخرى كثيرة هذه الدعوة. أبلغ المقر واطلب دعوة جديدة.",
+  unreachable: "تعذّر الوصول إلى المقر. تحقق من الاتصال بالإنترنت. تواصل هذه الصفحة المحاولة.",
+  silent: "برنامج المكتب لا يستجيب. تواصل هذه الصفحة المحاولة.",
+};
+
+export default { en, fr, es, ar };

@@ -18,6 +18,7 @@ use crate::system::{Folder, Server, Sockets, ThisMachine};
 use crate::tuning::Tuning;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use splitmesh_planted::{Bug, is_planted};
 use std::io;
 use std::net::TcpListener;
 use std::ops::Range;
@@ -140,12 +141,17 @@ impl Group {
 
     /// `Ok` once the local replica holds all that was confirmed before the call, if this process is serving.
     pub async fn barrier(&self) -> Result<(), NotServing> {
-        self.0.process.barrier().await
+        if is_planted(Bug::BarrierSkipped) { Ok(()) } else { self.0.process.barrier().await }
     }
 
     /// `Ok` once a majority has matched all that the local replica can have shown before the call.
     pub async fn vouch_for_reads(&self) -> Result<(), NotServing> {
         self.0.process.vouch_for_reads().await
+    }
+
+    /// How long that member has lately needed for what it had left to apply. Zero if it has not said.
+    pub fn backlog_of(&self, member: MemberId) -> Duration {
+        self.0.process.backlogs.lock().of(member)
     }
 
     /// For a replica that has damage, and can still apply. Returns once another's has replaced it, or one try has failed.

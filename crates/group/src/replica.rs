@@ -9,6 +9,8 @@ use crate::codec::encode;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
+use splitmesh_planted::{Bug, is_planted};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,11 +40,17 @@ pub struct Progress {
     pub(crate) entries: Vec<LogId>,
     /// The entry behind each delivery. A view that only tells this process that it has stopped serving has none.
     pub(crate) sources: Vec<Option<LogId>>,
+    pub(crate) showing: Arc<Mutex<Option<LogId>>>,
 }
 
 impl Progress {
     /// What the replica stores with the batch. `digests` has one for each delivery.
+    ///
+    /// No reader can see the batch before this call, so only later reads wait for it to be matched.
     pub fn checkpoint(&self, digests: &[Digest]) -> Vec<u8> {
+        if !is_planted(Bug::ShowUnmatched) {
+            *self.showing.lock() = self.checkpoint.applied;
+        }
         encode(&self.chain(digests).0)
     }
 

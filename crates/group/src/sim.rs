@@ -1,5 +1,6 @@
 //! Runs whole groups in simulated time, under faults drawn from a seed: docs/internals/replication.md.
 
+mod backlogs;
 mod damage;
 mod disk;
 mod faults;

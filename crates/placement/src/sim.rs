@@ -5,6 +5,7 @@
 mod checks;
 mod disk;
 mod faults;
+mod overload;
 mod process;
 mod replica;
 mod world;
@@ -31,6 +32,11 @@ fn seeds_pass_and_reach_every_rare_case() {
 fn a_zone_is_lost_with_no_blob() {
     let run = |seed| world::run(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     assert!((world::WITH_ZONES..).take(100).filter(|&seed| run(seed).contains("zone lost")).count() > 50);
+}
+
+#[test]
+fn commands_keep_their_order_and_all_get_through_a_full_window() {
+    assert_eq!(first_breach((world::WITH_BACKLOGS..).take(100)), None);
 }
 
 #[test]

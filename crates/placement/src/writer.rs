@@ -1,7 +1,8 @@
-//! Takes a member's entries to the log, each once enough holders have synced its blobs.
+//! Takes a member's entries to the log, each once enough holders have synced its blobs, and the `window` has room.
 
 mod copies;
 mod line;
+mod window;
 
 use crate::delay::QueueDelay;
 use crate::holder::{Put, Refusal};
@@ -14,6 +15,7 @@ use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
+use window::Window;
 
 /// Before a job that found too few holders asks them all again.
 const RETRY: Duration = Duration::from_millis(250);
@@ -96,6 +98,7 @@ struct Open {
     unfinished: usize,
     starved_since: Option<Duration>,
     lacks_room: bool,
+    proposed_at: Duration,
 }
 
 pub struct Writer {
@@ -116,6 +119,7 @@ pub struct Writer {
     actions: VecDeque<Action>,
     /// Of the office's commands, until they are applied.
     command_delay: QueueDelay,
+    window: Window,
 }
 
 impl Writer {
@@ -137,6 +141,7 @@ impl Writer {
             next_put,
             actions,
             command_delay: QueueDelay::default(),
+            window: Window::default(),
         }
     }
 
@@ -158,7 +163,7 @@ impl Writer {
         if std::mem::replace(&mut self.session, session) != session {
             let failed = take(&mut self.placing).into_values();
             self.actions.extend(failed.map(|open| Action::Fail { ticket: open.job.ticket, why: Failure::NotServing }));
-            (self.lines, self.in_order, self.starved, self.next_turn) = Default::default();
+            (self.lines, self.in_order, self.starved, self.next_turn, self.window) = Default::default();
         }
         let ended: Vec<_> = self.lines.extract_if(.., |_, line| !members.is_current(line.holder())).collect();
         for holder in members.sessions() {
@@ -185,7 +190,7 @@ impl Writer {
         match stored {
             Ok(offsets) => {
                 for (slot, offset) in slots.into_iter().zip(offsets) {
-                    self.take_receipt(slot, Receipt { holder, offset });
+                    self.take_receipt(now, slot, Receipt { holder, offset });
                 }
             }
             Err(refusal) => {
@@ -202,6 +207,7 @@ impl Writer {
 
     pub fn on_outcome(&mut self, now: Duration, job: u64, outcome: Outcome) {
         let Some(open) = self.proposed.remove(&job) else { return };
+        self.leave_window(&open);
         if outcome == Outcome::Done {
             if open.job.kind == Kind::Commands {
                 self.command_delay.note(now, open.since);
@@ -215,6 +221,7 @@ impl Writer {
         let follows = |later: &Open| later.writer == open.writer && later.job.kind == Kind::Commands;
         let is_ordered = open.job.kind == Kind::Commands;
         let later: Vec<_> = self.proposed.extract_if(.., |_, later| is_ordered && follows(later)).collect();
+        later.iter().for_each(|(_, open)| self.leave_window(open));
         for open in std::iter::once(open).chain(later.into_iter().map(|(_, open)| open)) {
             self.begin(now, open.job, open.turn);
         }
@@ -223,6 +230,13 @@ impl Writer {
     /// `moved_at` says when a holder last took bytes of a put that is on its way. Call it when [`Self::due_at`] has come.
     pub fn note_progress(&mut self, moved_at: impl Fn(MemberId) -> Option<Duration>) {
         self.lines.iter_mut().for_each(|(holder, line)| line.note_progress(moved_at(*holder)));
+    }
+
+    /// `backlog_of` says how long a member has lately needed for what it had left to apply. One whose disk is known to be
+    /// slow does not set the pace, and a member that is alone commits as a plain office does.
+    pub fn note_backlogs(&mut self, backlog_of: impl Fn(MemberId) -> Duration) {
+        let counted = self.lines.keys().filter(|id| self.lines.len() > 1 && !self.members.is_slow(**id));
+        self.window.set_backlog(counted.map(|id| backlog_of(*id)).max().unwrap_or_default());
     }
 
     /// How much longer the office's commands take than they would with no queue.
@@ -242,7 +256,8 @@ impl Writer {
 
     /// When [`Self::poll`] has more to do though nothing has happened.
     pub fn due_at(&self) -> Option<Duration> {
-        self.lines.values().filter_map(Line::late_at).chain(self.retry_at).min()
+        let opens_at = self.next_commands().and_then(|_| self.window.opens_at());
+        self.lines.values().filter_map(Line::late_at).chain(self.retry_at).chain(opens_at).min()
     }
 
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
@@ -250,6 +265,7 @@ impl Writer {
             self.pass_over_the_late(now);
             self.retry_the_starved(now);
             self.send_puts(now);
+            self.propose_commands(now);
         }
         self.actions.pop_front()
     }
@@ -267,13 +283,23 @@ impl Writer {
         let (number, writes) = (self.next_job, copies.len());
         let unfinished = copies.iter().filter(|copies| !copies.is_done).count();
         self.next_job += 1;
-        let open = Open { job, writer, turn, since: now, copies, unfinished, starved_since: None, lacks_room: false };
+        let open = Open {
+            job,
+            writer,
+            turn,
+            since: now,
+            copies,
+            unfinished,
+            starved_since: None,
+            lacks_room: false,
+            proposed_at: now,
+        };
         self.placing.insert(number, open);
         if let Turn::InOrder(turn) = turn {
             self.in_order.insert(turn, number);
         }
         (0..writes).for_each(|write| self.ask_holders(now, number, write));
-        self.propose_if_ready(number);
+        self.propose_if_ready(now, number);
     }
 
     /// Asks as many more holders as one write lacks, each in another zone if it can: this member and its reader first,
@@ -326,28 +352,44 @@ impl Writer {
         }
     }
 
-    fn take_receipt(&mut self, slot: Slot, receipt: Receipt) {
+    fn take_receipt(&mut self, now: Duration, slot: Slot, receipt: Receipt) {
         let Some(open) = self.placing.get_mut(&slot.job) else { return };
         if open.copies[slot.write].is_finished_by(receipt, &open.job.writes[slot.write], &self.members) {
             open.unfinished -= 1;
-            self.propose_if_ready(slot.job);
+            self.propose_if_ready(now, slot.job);
         }
     }
 
-    fn propose_if_ready(&mut self, job: u64) {
-        let is_ready = |writer: &Self, job| writer.placing.get(&job).is_some_and(|open| open.unfinished == 0);
-        if is_ready(self, job) && self.placing[&job].job.kind != Kind::Commands {
-            self.propose(job);
+    fn propose_if_ready(&mut self, now: Duration, job: u64) {
+        if self.placing.get(&job).is_some_and(|open| open.unfinished == 0 && open.job.kind != Kind::Commands) {
+            self.propose(now, job);
         }
-        while let Some((turn, job)) = self.in_order.first_key_value().map(|(turn, job)| (*turn, *job))
-            && is_ready(self, job)
+        self.propose_commands(now);
+    }
+
+    /// The job whose turn it is, if it has its copies.
+    fn next_commands(&self) -> Option<u64> {
+        let job = self.in_order.values().next();
+        job.copied().filter(|job| self.placing.get(job).is_some_and(|open| open.unfinished == 0))
+    }
+
+    fn propose_commands(&mut self, now: Duration) {
+        while self.window.has_room(now)
+            && let Some(job) = self.next_commands()
         {
-            self.in_order.remove(&turn);
-            self.propose(job);
+            self.in_order.pop_first();
+            self.window.enter(self.placing[&job].job.entry.len() as u64);
+            self.propose(now, job);
         }
     }
 
-    fn propose(&mut self, job: u64) {
+    fn leave_window(&mut self, open: &Open) {
+        if open.job.kind == Kind::Commands && Some(open.writer) == self.session {
+            self.window.leave(open.proposed_at, open.job.entry.len() as u64, self.next_commands().is_some());
+        }
+    }
+
+    fn propose(&mut self, now: Duration, job: u64) {
         let Some(open) = self.placing.remove(&job) else { return };
         if open.lacks_room && open.starved_since.is_some() {
             self.placing.values_mut().for_each(|other| other.lacks_room = false);
@@ -361,7 +403,7 @@ impl Writer {
         let manifest = Manifest { turn: open.turn, blobs, ..self.empty_manifest(open.writer, job) };
         let (ticket, entry) = (Some(open.job.ticket), open.job.entry.clone());
         self.actions.push_back(Action::Propose { ticket, manifest, entry });
-        self.proposed.insert(job, open);
+        self.proposed.insert(job, Open { proposed_at: now, ..open });
     }
 
     /// An empty entry follows, so that the holders erase what they took of it.

@@ -46,6 +46,14 @@ pub enum Bug {
     PurgeUnsynced,
     /// A member confirms what it has applied without comparing it with the others.
     ConfirmUnmatched,
+    /// A member answers a read before a majority has matched what that shows.
+    ShowUnmatched,
+    /// A member answers a read at once, whatever it has yet to apply.
+    BarrierSkipped,
+    /// A leader takes what it has applied itself for all that can have been confirmed.
+    BarrierAsksNoMajority,
+    /// A writer fills the log with commands, however much the members have left to apply.
+    BacklogIgnored,
     /// A member hands out a copy of a database that no majority has matched.
     CopyUnmatched,
     /// Proposals of a member that has left the view are delivered.

@@ -4,7 +4,7 @@
 use super::Access;
 use crate::error::{Error, Result};
 use crate::http::encoding;
-use crate::members::peers::{Forwarded, catch_up, vouch};
+use crate::members::peers::{Forwarded, Vouched, catch_up, vouch};
 use crate::office::Answer;
 use crate::types::Code;
 use crate::{Api, App};
@@ -116,7 +116,12 @@ async fn serve(
     request.extensions_mut().insert(access.clone());
     let run = async |request| {
         let response = next.run(request).await;
-        if matches!(need, Need::Latest) && is_read { vouch(api).await.map(|()| response) } else { Ok(response) }
+        let is_vouched = response.extensions().get::<Vouched>().is_some();
+        if matches!(need, Need::Latest) && is_read && !is_vouched {
+            vouch(api).await.map(|()| response)
+        } else {
+            Ok(response)
+        }
     };
     if access.name().is_none() {
         return run(request).await;

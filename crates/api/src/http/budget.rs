@@ -102,6 +102,13 @@ impl Budget {
         self.pool(bytes).reserve(bytes.div_ceil(UNIT)).await
     }
 
+    /// For what nobody waits for yet. It never takes the second half of a pool, nor passes a request that waits.
+    pub fn reserve_spare(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let (pool, units) = (self.pool(bytes), bytes.div_ceil(UNIT).max(1));
+        let is_spare = pool.free.available_permits() >= pool.units / 2 + units;
+        is_spare.then(|| pool.free.clone().try_acquire_many_owned(units as u32).ok())?
+    }
+
     /// Call with the bodies' memory held, so that no slow client ever holds this.
     pub async fn reserve_labels(&self, messages: usize) -> Result<OwnedSemaphorePermit> {
         self.labels.reserve(messages).await

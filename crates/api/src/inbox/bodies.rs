@@ -4,10 +4,11 @@ use super::leases::EarlierClaims;
 use super::{AS_ATTACHMENT, Inbox, ListQuery};
 use crate::access::Access;
 use crate::error::{Error, Result};
-use crate::http::download::{self, Loaded, Part};
+use crate::http::budget::end_of_turn;
+use crate::http::download::{self, Download, Loaded, Part};
 use crate::http::listing::{Page, Source, Walk};
 use crate::http::params::{self, Query};
-use crate::members::peers;
+use crate::members::peers::{self, Vouched};
 use crate::{Api, App, inbox};
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -18,24 +19,24 @@ use splitmesh_sharing::Envelope;
 use splitmesh_store::{self as store, InboxRow};
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::JoinSet;
+use tokio::time::timeout_at;
 
 /// Read together, which at a member is one request to each that holds any of them.
-const LEAST_BATCH_BYTES: u64 = 1 << 20;
-const MOST_BATCH_BYTES: u64 = 8 << 20;
+const BATCH_BYTES: u64 = 1 << 20;
 const BATCH_MESSAGES: usize = 256;
-/// A batch that takes longer to read has waited for another member.
-const LONG_READ: Duration = Duration::from_millis(10);
-/// Twice this is still within a batch's turn in memory.
-const QUICK_SEND: Duration = Duration::from_millis(40);
+/// The batches that a member fetches at once. One round trip for each would hold a client to 50 MB a second between zones.
+const FIRST_DEPTH: usize = 4;
+const MOST_DEPTH: usize = 12;
 
 pub async fn listed(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
     let limit = query.limit;
     let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
     let rows = Rest::Listed(Walk::new(Rows(inbox), after, limit).into());
-    respond(Batches { api: api.0, rows, unread: VecDeque::new(), is_vouched_for: false, most_bytes: LEAST_BATCH_BYTES })
-        .await
+    respond(Batches::new(api.0, rows, VecDeque::new())).await
 }
 
 /// In the order of the ids, without those that are not in the inbox.
@@ -48,15 +49,7 @@ pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResp
             row => orders.extend(row.map(|row| row.message.order)),
         }
     }
-    peers::vouch(&api).await?;
-    respond(Batches {
-        api: api.0,
-        rows: Rest::Named(orders),
-        unread,
-        is_vouched_for: true,
-        most_bytes: LEAST_BATCH_BYTES,
-    })
-    .await
+    respond(Batches::new(api.0, Rest::Named(orders), unread)).await
 }
 
 /// The answer ends before a message that cannot be read, so that no cursor passes it.
@@ -64,36 +57,21 @@ async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
     let mut next = batches.first().await?;
     let body = download::respond(|mut download| async move {
         while let Batch::Read(loaded, rest) = next {
-            let began = Instant::now();
-            download.send(loaded, &batches.api).await?;
+            batches.send(loaded, &mut download).await?;
             if let Some((id, range)) = rest {
                 download.send_range(id, range, &batches.api).await?;
             }
-            let sending = began.elapsed();
             next = batches.next().await?;
-            if batches.api.office.group().is_some() {
-                batches.most_bytes = next_batch_bytes(batches.most_bytes, began.elapsed() - sending, sending);
-            }
         }
         download.flush().await
     });
-    Ok((AS_ATTACHMENT, axum::Extension(WorkedThrough), body))
+    Ok((AS_ATTACHMENT, axum::Extension(WorkedThrough), axum::Extension(Vouched), body))
 }
 
 fn line(api: &Api, row: &InboxRow, envelope: Envelope, claims: &mut EarlierClaims) -> Part {
     let mut line = serde_json::to_vec(&inbox::entry(api, row, envelope, claims)).expect("it is plain data");
     line.push(b'\n');
     line.into()
-}
-
-/// A round trip for each megabyte would hold a quick client to 10 MB a second on a busy link.
-fn next_batch_bytes(bytes: u64, reading: Duration, sending: Duration) -> u64 {
-    let next = match reading > LONG_READ {
-        true if sending < QUICK_SEND => bytes * 2,
-        true if sending < QUICK_SEND * 2 => bytes,
-        _ => bytes / 2,
-    };
-    next.clamp(LEAST_BATCH_BYTES, MOST_BATCH_BYTES)
 }
 
 struct Rows(Inbox);
@@ -138,17 +116,54 @@ enum Batch {
     End,
 }
 
+/// A batch that is being read. Dropping it ends that.
+struct Fetch {
+    rows: Arc<[InboxRow]>,
+    task: JoinSet<Result<Fetched>>,
+}
+
+struct Fetched {
+    loaded: Loaded,
+    /// The first row that could not be read, and why.
+    stopped: Option<(usize, store::Error)>,
+}
+
+/// It ends only once a majority has matched all that it shows, and all that it leaves out as collected.
+async fn fetch(api: Arc<Api>, rows: Arc<[InboxRow]>, memory: OwnedSemaphorePermit) -> Result<Fetched> {
+    let (mut parts, mut stopped, claims) = (VecDeque::new(), None, &mut EarlierClaims::default());
+    for (index, content) in api.office.bodies(&rows).await.into_iter().enumerate() {
+        match content {
+            Ok(Some(Content { envelope, body })) => {
+                let (mut row, len) = (rows[index].clone(), body.len() as u32);
+                row.message.damaged = false;
+                parts.push_back(line(&api, &row, envelope, claims));
+                parts.push_back(Part { bytes: body, body_of: Some((row.message.id, len)) });
+            }
+            Ok(None) => {}
+            Err(error) => {
+                stopped = Some((index, error));
+                break;
+            }
+        }
+    }
+    peers::vouch(&api).await.map(|()| Fetched { loaded: Loaded { parts, memory }, stopped })
+}
+
 struct Batches {
     api: Arc<Api>,
-    rows: Rest,
+    /// The rows of the answer, in their order: those being fetched, those at hand, and the rest.
+    fetches: VecDeque<Fetch>,
     unread: VecDeque<InboxRow>,
-    /// A majority has matched what `unread` was read from. On a busy member that takes a commit's time, which must
-    /// not be spent on every megabyte.
-    is_vouched_for: bool,
-    most_bytes: u64,
+    rows: Rest,
+    /// How many batches may be fetched at once.
+    depth: usize,
 }
 
 impl Batches {
+    fn new(api: Arc<Api>, rows: Rest, unread: VecDeque<InboxRow>) -> Self {
+        Self { api, fetches: VecDeque::new(), unread, rows, depth: FIRST_DEPTH }
+    }
+
     /// With nothing to give yet, it waits for a damaged message to be fetched again, and then fails aloud.
     async fn first(&mut self) -> Result<Batch> {
         loop {
@@ -158,51 +173,80 @@ impl Batches {
                     inbox::await_healing(&self.api, id).await?;
                     if inbox::load(&self.api, id, 0..0).await?.is_some() {
                         self.api.office.reader().in_inbox(id)?.into_iter().for_each(|row| self.unread.push_front(row));
-                        self.is_vouched_for = false;
                     }
                 }
                 Batch::Stopped(error) => return Err(Error::from(error)),
+                Batch::End => return peers::vouch(&self.api).await.map(|()| Batch::End),
                 batch => return Ok(batch),
             }
         }
     }
 
     async fn next(&mut self) -> Result<Batch> {
-        let (api, mut parts, claims) = (self.api.clone(), VecDeque::new(), &mut EarlierClaims::default());
         loop {
-            let (count, bytes) = self.fill().await?;
-            if count == 0 {
-                return Ok(Batch::End);
-            }
-            if self.unread[0].is_file() {
+            self.begin_fetches().await?;
+            let Some(Fetch { rows, mut task }) = self.fetches.pop_front() else {
+                if self.unread.is_empty() {
+                    return Ok(Batch::End);
+                }
                 match self.start_of_file().await? {
                     Some(batch) => return Ok(batch),
                     None => continue,
                 }
-            }
-            let memory = api.downloads.reserve(bytes as usize).await?;
-            for content in api.office.bodies(&self.unread.make_contiguous()[..count]).await {
-                let content = match content {
-                    Err(error) if parts.is_empty() => return Ok(Batch::Stopped(error)),
-                    Err(_) => break,
-                    Ok(content) => content,
-                };
-                let mut row = self.unread.pop_front().expect("each content has its row");
-                row.message.damaged = false;
-                // That it has been collected is news from a later entry.
-                self.is_vouched_for &= content.is_some();
-                if let Some(Content { envelope, body }) = content {
-                    let body_of = Some((row.message.id, body.len() as u32));
-                    parts.extend([line(&api, &row, envelope, claims), Part { bytes: body, body_of }]);
+            };
+            let Fetched { loaded, stopped } = task.join_next().await.expect("it has one task")??;
+            if let Some((index, error)) = stopped {
+                self.give_up_fetches();
+                self.put_back(&rows[index..]);
+                if loaded.parts.is_empty() {
+                    return Ok(Batch::Stopped(error));
                 }
             }
-            if !parts.is_empty() {
-                if !std::mem::replace(&mut self.is_vouched_for, true) {
-                    peers::vouch(&api).await?;
-                }
-                return Ok(Batch::Read(Loaded { parts, memory }, None));
+            if !loaded.parts.is_empty() {
+                return Ok(Batch::Read(loaded, None));
             }
         }
+    }
+
+    /// Up to the next large file. Only the batch that the client waits for waits for memory.
+    async fn begin_fetches(&mut self) -> Result<()> {
+        let depth = if self.api.office.group().is_some() { self.depth } else { 1 };
+        while self.fetches.len() < depth {
+            let (count, bytes) = self.fill().await?;
+            let memory = match self.fetches.is_empty() {
+                _ if count == 0 => None,
+                true => Some(self.api.downloads.reserve(bytes as usize).await?),
+                false => self.api.downloads.reserve_spare(bytes as usize),
+            };
+            let Some(memory) = memory else { break };
+            let (rows, mut task) = (Arc::from_iter(self.unread.drain(..count)), JoinSet::new());
+            task.spawn(fetch(self.api.clone(), Arc::clone(&rows), memory));
+            self.fetches.push_back(Fetch { rows, task });
+        }
+        Ok(())
+    }
+
+    fn give_up_fetches(&mut self) {
+        while let Some(Fetch { rows, .. }) = self.fetches.pop_back() {
+            self.put_back(&rows);
+        }
+    }
+
+    fn put_back(&mut self, rows: &[InboxRow]) {
+        rows.iter().rev().for_each(|row| self.unread.push_front(row.clone()));
+    }
+
+    /// A client that outlasts its turn in memory loses what was fetched ahead for it.
+    async fn send(&mut self, loaded: Loaded, download: &mut Download) -> Result<()> {
+        let (api, end) = (self.api.clone(), end_of_turn(loaded.len() as usize));
+        let mut sending = pin!(download.send(loaded, &api));
+        let Ok(sent) = timeout_at(end, &mut sending).await else {
+            self.give_up_fetches();
+            self.depth = 1;
+            return sending.await;
+        };
+        self.depth = MOST_DEPTH.min(self.depth + 1);
+        sent
     }
 
     /// `None` if the file has been collected. Damage that shows only later breaks the answer off.
@@ -229,31 +273,31 @@ impl Batches {
         for _ in 0..BATCH_MESSAGES {
             let Some(row) = self.rows.next(&self.api).await? else { break };
             self.unread.push_back(row);
-            self.is_vouched_for = false;
         }
         Ok(())
     }
 
-    /// How many of the unread rows make the next batch, and their bytes.
+    /// How many of the unread rows make the next batch, and their bytes. A large file is in none.
+    ///
+    /// It also reads the row after those, so the list's end is known before its last batch is vouched for.
     async fn fill(&mut self) -> Result<(usize, u64)> {
         let (mut count, mut bytes) = (0, 0);
-        while count < BATCH_MESSAGES {
-            if count == self.unread.len() {
+        loop {
+            if count + 1 >= self.unread.len() {
                 self.read_more_rows().await?;
             }
-            // A large file goes by itself.
-            let row = self.unread.get(count).filter(|row| count == 0 || !(row.is_file() || self.unread[0].is_file()));
-            let len = row.map(|row| u64::from(row.bytes()));
-            let Some(len) = len.filter(|len| count == 0 || bytes + len <= self.most_bytes) else { break };
+            let row = self.unread.get(count).filter(|row| count < BATCH_MESSAGES && !row.is_file());
+            let len = row.map(|row| u64::from(row.bytes())).filter(|len| count == 0 || bytes + len <= BATCH_BYTES);
+            let Some(len) = len else { return Ok((count, bytes)) };
             (count, bytes) = (count + 1, bytes + len);
         }
-        Ok((count, bytes))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     /// Whether a client gets all of a long answer and then another, if it works for 1,000 s before each.
     async fn outlasts_slow_work(mark: Option<axum::Extension<WorkedThrough>>) -> std::io::Result<usize> {
@@ -285,18 +329,5 @@ mod tests {
     async fn only_a_client_that_works_through_its_answer_may_be_slow() {
         outlasts_slow_work(Some(axum::Extension(WorkedThrough))).await.unwrap();
         outlasts_slow_work(None).await.unwrap_err();
-    }
-
-    #[test]
-    fn batches_grow_only_while_a_quick_client_waits_for_other_members() {
-        let settled_mib = |from: u64, reading_ms, client_mib_s: u64| {
-            let next = |bytes: u64, _| {
-                let sending = Duration::from_millis((bytes >> 20) * 1000 / client_mib_s);
-                next_batch_bytes(bytes, Duration::from_millis(reading_ms), sending)
-            };
-            (0..10).fold(from << 20, next) >> 20
-        };
-        assert_eq!([settled_mib(1, 100, 500), settled_mib(1, 100, 50), settled_mib(8, 100, 5)], [8, 2, 1]);
-        assert_eq!(settled_mib(8, 2, 500), 1);
     }
 }

@@ -71,6 +71,10 @@ impl Message {
 #[derive(Clone)]
 pub(crate) struct Forwarded;
 
+/// Marks an answer whose handler has called [`vouch`] after its last read.
+#[derive(Clone)]
+pub struct Vouched;
+
 pub fn not_serving(api: &Api) -> Error {
     Error::refused(Failure::NotServing { may_have_effect: false }, &api.office)
 }

@@ -15,12 +15,13 @@ use crate::agreed::checkpoint::{Checkpoint, Effect};
 use crate::agreed::entry::{LogId, MemberId, ProposalId, Session, next_index};
 use crate::agreed::view::View;
 use crate::error::ProposeError;
+use crate::net::wire::Request;
 use crate::replica::{Delivery, Progress};
 use crate::status::Phase;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// What a stretch of the log comes to.
 struct Plan {
@@ -133,7 +134,8 @@ async fn deliver(process: &Process, plan: Plan) {
     }
     batch.note_leaving(process);
     let (sources, deliveries) = batch.deliveries.into_iter().unzip();
-    let progress = Progress { batch: number, checkpoint: plan.checkpoint, entries: plan.entries, sources };
+    let (showing, began) = (process.matching.showing.clone(), Instant::now());
+    let progress = Progress { batch: number, checkpoint: plan.checkpoint, entries: plan.entries, sources, showing };
     let digests = process.replica.apply(deliveries, progress.clone()).await;
     if process.replica.is_damaged() {
         outbox.give_up(DAMAGED);
@@ -143,6 +145,7 @@ async fn deliver(process: &Process, plan: Plan) {
         process.is_own.send_modify(|is_own| *is_own &= batch.view.is_own);
         return report::publish(process);
     };
+    tell_backlog(process, began.elapsed());
     let (checkpoint, digests) = progress.chain(&digests);
     process.matching.end_batch(number, digests, process.tuning.digests_kept);
     let is_news =
@@ -152,6 +155,13 @@ async fn deliver(process: &Process, plan: Plan) {
         report::publish(process);
     }
     matching::confirm(process);
+}
+
+fn tell_backlog(process: &Process, took: Duration) {
+    if process.backlogs.lock().note(process.me, took) {
+        let others = process.peers.addresses().into_keys().filter(|&member| member != process.me);
+        process.peers.notify(others, &Request::Backlog(took.as_micros() as u64));
+    }
 }
 
 struct Batch {

@@ -1,9 +1,10 @@
 //! What the tasks of a member share.
 //!
-//! That is its `outbox` of proposals, the members' `health` and its disk's `slowness`, the `matches` between its own
-//! `digests` and those `announced`, and an `upgrade_plan`. None of those knows of a task.
+//! That is its `outbox` of proposals, the members' `health` and `backlogs`, its disk's `slowness`, the `matches` between
+//! its own `digests` and those `announced`, and an `upgrade_plan`. None of those knows of a task.
 
 mod announced;
+mod backlogs;
 mod digests;
 pub mod health;
 pub mod matches;
@@ -29,6 +30,7 @@ use crate::storage::segment::Segments;
 use crate::storage::testament::Testament;
 use crate::storage::wal::{Base, Change, Wal};
 use crate::tuning::Tuning;
+use backlogs::Backlogs;
 use health::Health;
 use matches::Matching;
 use outbox::Outbox;
@@ -73,6 +75,7 @@ pub struct Process {
     pub outbox: Outbox,
     pub matching: Matching,
     pub health: Mutex<Health>,
+    pub backlogs: Mutex<Backlogs>,
     /// Wakes the ticker when a member is known to be dead.
     pub death: Notify,
     pub standing: Mutex<StartState>,
@@ -214,6 +217,7 @@ impl Process {
             matching,
             outbox: Outbox::new(tuning.clone()),
             health: Mutex::new(Health::new(tuning.clone())),
+            backlogs: Mutex::default(),
             standing: Mutex::new(standing),
             raft: Mutex::default(),
             committed: watch::Sender::default(),
@@ -324,10 +328,11 @@ impl Process {
     pub async fn vouch_for_reads(&self) -> Result<(), NotServing> {
         let mut sessions = self.outbox.session.subscribe();
         sessions.borrow_and_update().ok_or(NotServing)?;
+        let showing = *self.matching.showing.lock();
         tokio::select! {
             biased;
             _ = sessions.changed() => Err(NotServing),
-            () = self.matching.has_matched(self.matching.applying()) => Ok(()),
+            () = self.matching.has_matched(showing) => Ok(()),
         }
     }
 

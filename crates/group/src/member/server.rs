@@ -21,6 +21,7 @@ use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -54,6 +55,10 @@ async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> 
                         if !process.peers.is_superseded(caller.process) {
                             announcements::take(&process, caller.member, entry, digest);
                         }
+                        continue;
+                    }
+                    (Some(Request::Backlog(micros)), Some(caller)) => {
+                        process.backlogs.lock().note(caller.member, Duration::from_micros(micros));
                         continue;
                     }
                     (Some(Request::Synced(entry)), Some(caller)) => {
@@ -110,6 +115,8 @@ fn answer_member<'a>(
         Request::Raft(request) => later(following::answer(process, request)),
         Request::Submit(command) => later(sequencer::receive(process, command)),
         Request::ReadIndex => later(barrier::confirm_lead(process).map(|index| index.map(Reply::ReadIndex))),
+        Request::ConfirmedIndex => later(barrier::bound_confirmed(process).map(|index| index.map(Reply::ReadIndex))),
+        Request::Applied => at_once(barrier::own_applied(process).map_or(Reply::Unable, Reply::ReadIndex)),
         Request::Match(entry) => later(matching::testify(process, entry)),
         Request::Ask => process.replica.answer(caller.member, blob).map(|answer| (Reply::Done, answer)).boxed(),
         Request::Transfer(head) => {

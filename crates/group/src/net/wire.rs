@@ -79,6 +79,15 @@ pub enum Request {
     Synced(#[n(0)] LogId),
     #[n(19)]
     Zone(#[n(0)] MemberId, #[n(1)] String),
+    /// The microseconds that a member's last batch took to apply. It has no reply.
+    #[n(20)]
+    Backlog(#[n(0)] u64),
+    /// To the leader: as `ReadIndex`, for all that was confirmed and not all that was committed.
+    #[n(21)]
+    ConfirmedIndex,
+    /// To a voter: the last entry that it has applied, as a `ReadIndex`.
+    #[n(22)]
+    Applied,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

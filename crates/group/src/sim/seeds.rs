@@ -177,6 +177,11 @@ fn confirming_what_no_majority_has_matched_is_caught() {
 }
 
 #[test]
+fn showing_what_no_majority_has_matched_is_caught() {
+    assert_caught(Bug::ShowUnmatched, &["a read shows a wrong outcome"]);
+}
+
+#[test]
 fn a_deposed_member_that_carries_on_is_caught() {
     assert_caught(Bug::DeposedMemberCarriesOn, &["from a deposed process"]);
 }

@@ -52,6 +52,19 @@ impl Node {
         has_passed
     }
 
+    /// As a client's read, which takes the replica as it then is.
+    async fn read_and_show(&self) {
+        if !self.read().await {
+            return;
+        }
+        let (is_right, session) =
+            (self.toy.with_store(|store| store.wrong_since.is_none()), self.process.outbox.session());
+        if self.process.vouch_for_reads().await.is_ok() {
+            assert!(is_right, "a read shows a wrong outcome");
+            assert!(session.is_some() && self.process.outbox.session() == session, "a deposed member shows a read");
+        }
+    }
+
     /// `longest_gap` is in milliseconds. With none, the load stops.
     pub async fn load(self: Arc<Self>, longest_gap: Arc<Mutex<Option<u64>>>) {
         loop {
@@ -65,7 +78,7 @@ impl Node {
             }
             if chance(30) {
                 let node = self.clone();
-                spawn(async move { _ = node.read().await });
+                spawn(async move { node.read_and_show().await });
             }
         }
     }

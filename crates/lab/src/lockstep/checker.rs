@@ -160,22 +160,47 @@ impl Checker {
         listed.iter().all(|message| message["state"] == "collected")
     }
 
+    /// `came_before` says whether the same answer has had a letter already.
+    fn on_entry(
+        &mut self,
+        office: Office,
+        entry: &Value,
+        answer: &Answer,
+        came_before: impl Fn(Letter) -> bool,
+    ) -> Option<Letter> {
+        let is_it = |letter: &Letter| letter.from != office && entry["subject"] == letter.to_string();
+        let letter = self.letters.keys().copied().find(is_it);
+        self.require(letter.is_some(), || format!("nobody has sent {entry}"));
+        let letter = letter?;
+        let before = letter.number.checked_sub(1).map(|number| Letter { number, ..letter });
+        let is_in_order = before.is_none_or(|before| self.history(before).is_collect_asked || came_before(before));
+        self.require(is_in_order, || format!("{letter} is handed out ahead of the one before it"));
+        let is_gone = self.history(letter).collected_at.is_some_and(|at| at < answer.asked_at);
+        self.require(!is_gone, || format!("{letter} is handed out after it was collected"));
+        Some(letter)
+    }
+
+    /// The answer states no length, so a fault may have cut it off anywhere.
+    pub fn on_bodies(&mut self, office: Office, answer: &Answer) {
+        let (mut rest, mut read) = (&answer.body[..], Vec::new());
+        while let Some(end) = rest.iter().position(|byte| *byte == b'\n') {
+            let entry: Value = serde_json::from_slice(&rest[..end]).unwrap_or_default();
+            let Some(letter) = self.on_entry(office, &entry, answer, |letter| read.contains(&letter)) else { return };
+            let Some((body, after)) = rest[end + 1..].split_at_checked(letter.body().len()) else { return };
+            self.require(body == letter.body(), || format!("{letter} has other bytes than were sent"));
+            self.require(!read.contains(&letter), || format!("{letter} is twice in one answer"));
+            self.count("read in bulk");
+            read.push(letter);
+            rest = after;
+        }
+    }
+
     /// Gives what the claim holds, with the ids.
     pub fn on_claim(&mut self, office: Office, key: &str, answer: &Answer) -> Vec<(Letter, String)> {
         let mut held = Vec::new();
         for entry in messages(answer) {
-            let is_it = |letter: &Letter| letter.from != office && entry["subject"] == letter.to_string();
-            let Some(letter) = self.letters.keys().copied().find(is_it) else {
-                self.fail(format!("nobody has sent {entry}"));
-                continue;
-            };
-            let before = letter.number.checked_sub(1).map(|number| Letter { number, ..letter });
-            let is_in_order = before
-                .is_none_or(|before| self.history(before).is_collect_asked || held.iter().any(|(it, _)| *it == before));
-            self.require(is_in_order, || format!("{letter} is handed out ahead of the one before it"));
-            let is_gone = self.history(letter).collected_at.is_some_and(|at| at < answer.asked_at);
-            self.require(!is_gone, || format!("{letter} is handed out after it was collected"));
-
+            let is_held = |letter| held.iter().any(|(it, _)| *it == letter);
+            let Some(letter) = self.on_entry(office, &entry, answer, is_held) else { continue };
             let incarnation = self.note_incarnation(office, &entry, answer);
             let claim = Claim { key: key.into(), incarnation, attempt: entry["attempts"].as_u64() };
             for other in self.history(letter).claims.clone().into_iter().filter(|other| other.key != key) {

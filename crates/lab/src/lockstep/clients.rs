@@ -27,6 +27,7 @@ pub fn start(network: &Rc<Network>) -> Senders {
         (0..CHANNELS).for_each(|channel| world.spawn(send(network.clone(), office, channel, gap, is_over.clone())));
         (0..WORKERS).for_each(|worker| world.spawn(receive(network.clone(), office, worker, work)));
         world.spawn(look_back(network.clone(), office));
+        world.spawn(read_along(network.clone(), office));
     }
     Senders { network: network.clone(), is_over }
 }
@@ -81,6 +82,15 @@ async fn look_back(network: Rc<Network>, office: Office) {
             let answer = network.insist(office, &Request::new(format!("GET /v1/messages/{id}")), &[200]).await;
             network.checker().on_state(*letter, &answer.json(), &answer);
         }
+    }
+}
+
+/// Reads the whole inbox in bulk, and leaves it to the workers.
+async fn read_along(network: Rc<Network>, office: Office) {
+    loop {
+        network.pause(500).await;
+        let answer = network.insist(office, &Request::new("GET /v1/inbox/bodies?wait_s=1"), &[200]).await;
+        network.checker().on_bodies(office, &answer);
     }
 }
 

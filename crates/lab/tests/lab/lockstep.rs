@@ -77,6 +77,11 @@ fn confirming_what_no_majority_has_matched_is_caught() {
 }
 
 #[test]
+fn a_read_with_no_barrier_is_caught() {
+    assert_caught(Bug::BarrierSkipped, "pause");
+}
+
+#[test]
 fn a_snapshot_that_no_majority_has_matched_is_caught() {
     assert_caught(Bug::CopyUnmatched, "wrong-source");
 }

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// One entry takes no more of the office's commands once it has this much, so that the next can be on its way.
 const ENTRY_BYTES: usize = 1 << 20;
+/// Nor more than a member applies in a few milliseconds, since reads and clients' requests wait behind it.
+const ENTRY_COMMANDS: usize = 128;
 /// A delivery that has no room would hold up for ever the very commands that make room, so those then go ahead of it. That a
 /// message was collected is true whatever came before, and applying it again in its turn changes nothing.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -51,7 +53,7 @@ impl Proposer {
                     Request::Apply(command) => {
                         (chain.bytes, chain.count) = (chain.bytes + command.content_len(), chain.count + 1);
                         chain.commands.push(command);
-                        if chain.bytes >= ENTRY_BYTES {
+                        if chain.bytes >= ENTRY_BYTES || chain.commands.len() >= ENTRY_COMMANDS {
                             self.propose_commands(&mut chain, sealer, signals)?;
                         }
                     }

@@ -87,6 +87,7 @@ impl Writing {
     }
 
     fn act(&self, State { writer, transfers, wakes_at }: &mut State, now: Duration) {
+        transfers.iter().for_each(|it| writer.note_backlogs(|member| it.group.backlog_of(member)));
         while let Some((transfers, action)) = transfers.as_ref().and_then(|it| Some((it, writer.poll(now)?))) {
             match action {
                 Action::Put { id, put, bytes } => {

@@ -33,6 +33,8 @@ pub struct Process {
     /// Its proposals reach the log in order.
     pub last_proposal_at: Duration,
     pub wake_at: Option<Duration>,
+    /// Bytes that each entry is made longer by.
+    pub padding: usize,
     /// As of their last change.
     members: Members,
     repairer: Repairer,
@@ -78,6 +80,7 @@ impl Process {
             commands_issued: 0,
             last_proposal_at: Duration::ZERO,
             wake_at: None,
+            padding: 0,
             repairer: Repairer::new(me),
             scrubber: Scrubber::new(me),
             upkeep_ticket: None,
@@ -87,10 +90,11 @@ impl Process {
     }
 
     pub fn submit(&mut self, now: Duration, kind: Kind, operation: &Operation, writes: Vec<Write>) -> u64 {
-        let (ticket, entry) = (self.next_ticket, postcard::to_stdvec(operation).unwrap().into());
+        let (ticket, mut entry) = (self.next_ticket, postcard::to_stdvec(operation).unwrap());
+        entry.resize(entry.len() + self.padding, 0);
         self.next_ticket += 1;
         self.open_tickets.insert(ticket);
-        self.writer.submit(now, Job::new(ticket, kind, entry, writes));
+        self.writer.submit(now, Job::new(ticket, kind, entry.into(), writes));
         ticket
     }
 

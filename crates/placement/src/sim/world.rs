@@ -12,6 +12,8 @@ pub type Verdict<T = ()> = Result<T, String>;
 
 /// Seeds from here on put the members in zones, move them, and lose whole zones.
 pub const WITH_ZONES: u64 = 1_000_000_000;
+/// From here on entries also fill the writers' windows, and members say at times that they have much left to apply.
+pub const WITH_BACKLOGS: u64 = 2_000_000_000;
 const TICK: Duration = Duration::from_millis(250);
 const FAULTS_END: Duration = Duration::from_secs(70);
 const LONGEST_HEALING: Duration = Duration::from_secs(150);
@@ -60,6 +62,7 @@ pub struct World {
     /// Of a hundred messages between members, so many take long or are lost.
     pub bad_percent: u8,
     pub has_zones: bool,
+    has_backlogs: bool,
 }
 
 /// Gives the rare cases that the run reached.
@@ -104,6 +107,7 @@ impl World {
             blobs_made,
             bad_percent,
             has_zones: seed >= WITH_ZONES,
+            has_backlogs: seed >= WITH_BACKLOGS,
         };
         (0..size).for_each(|_| world.add_member());
         world.choose_copies();
@@ -284,6 +288,11 @@ impl World {
         } else if process.db.applied > machine.db.applied && self.rng.bool() {
             process.holder.before_sync();
             process.syncing = Some(process.db.clone());
+        }
+        if self.has_backlogs {
+            let backlog = Duration::from_millis([0, 20, 3000][self.rng.usize(..3)]);
+            process.writer.note_backlogs(|_| backlog);
+            process.padding = self.rng.usize(..40_000);
         }
         process.erase(&mut machine.disk);
         process.mend(now, &machine.disk);

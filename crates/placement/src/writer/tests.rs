@@ -108,6 +108,20 @@ fn new_mail_gives_way_to_the_offices_commands_on_a_line_that_queues() {
 }
 
 #[test]
+fn a_request_passes_the_commands_that_wait_for_the_window() {
+    let (mut writer, now) = (writer(), Duration::ZERO);
+    (0..3).for_each(|ticket| writer.submit(now, Job::new(ticket, Kind::Commands, vec![0; 1 << 20].into(), Vec::new())));
+    writer.submit(now, Job::new(3, Kind::Request, Bytes::new(), Vec::new()));
+    let proposed = |writer: &mut Writer| {
+        let ticket = |action| if let Action::Propose { ticket, .. } = action { ticket } else { None };
+        Vec::from_iter(std::iter::from_fn(|| writer.poll(now)).filter_map(ticket))
+    };
+    assert_eq!(proposed(&mut writer), [0, 3]);
+    writer.on_outcome(now, 0, Outcome::Done);
+    assert_eq!(proposed(&mut writer), [1]);
+}
+
+#[test]
 fn commands_that_find_no_room_give_their_turn_to_their_stand_in_and_hold_up_no_others() {
     let (mut writer, now) = (writer(), Duration::ZERO);
     let writes = vec![Write { bytes: vec![0; 1000].into(), ..Write::default() }];

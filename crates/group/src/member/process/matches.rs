@@ -6,6 +6,7 @@ use crate::agreed::checkpoint::Digest;
 use crate::agreed::entry::LogId;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use tokio::sync::{Notify, watch};
 
 #[derive(Default)]
@@ -14,6 +15,8 @@ pub struct Matching {
     pub announcements: Mutex<Announcements>,
     /// The end of the last batch that the replica was given.
     pub applying: watch::Sender<Option<LogId>>,
+    /// The replica shows nothing beyond this entry.
+    pub showing: Arc<Mutex<Option<LogId>>>,
     pub matched: watch::Sender<Option<LogId>>,
     /// Matched, or else no voter that could still contest it is left.
     pub uncontested: watch::Sender<Option<LogId>>,
@@ -52,6 +55,7 @@ impl Matching {
         applied.into_iter().for_each(|entry| state.digests.push(entry, digest, 1));
         state.unconfirmed.clear();
         self.applying.send_replace(applied);
+        *self.showing.lock() = applied;
         self.replicas_installed.send_replace(());
     }
 
@@ -66,6 +70,7 @@ impl Matching {
     /// The replica has applied none of it.
     pub fn abandon_batch(&self, applied: Option<LogId>) {
         self.applying.send_replace(applied);
+        *self.showing.lock() = applied;
     }
 
     pub fn end_batch(&self, number: u64, digests: Vec<(LogId, Digest)>, most_kept: usize) {
@@ -93,7 +98,6 @@ impl Matching {
         self.state.lock().times_outvoted
     }
 
-    /// The replica shows nothing beyond this entry.
     pub fn applying(&self) -> Option<LogId> {
         *self.applying.borrow()
     }

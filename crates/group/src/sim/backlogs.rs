@@ -1,0 +1,81 @@
+//! What the members hear of how much each has left to apply, and what a read waits for meanwhile.
+
+use super::pause;
+use super::scenarios::with_group;
+use super::scenarios::with_tuned_group;
+use super::world::World;
+use crate::task::spawn;
+use crate::tuning::Tuning;
+use futures_util::FutureExt;
+use splitmesh_planted::{Bug, plant};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+#[test]
+fn all_hear_of_a_slow_replica_until_it_is_quick_or_gone() {
+    with_group(4, 10, |world| async move {
+        let slow = (world.leader().unwrap() + fastrand::usize(1..4)) % 4;
+        let others = || world.members().into_iter().filter(|site| *site != slow);
+        let heard_at = |site| world.node(site).unwrap().process.backlogs.lock().of(slow as u16);
+        let all_hear = |least| others().all(|site| heard_at(site) >= least);
+        let none_hears = || others().all(|site| heard_at(site).is_zero());
+        let entry_time = Duration::from_millis(300);
+        *world.longest_gap.lock() = None;
+        pause(1000..=1000).await;
+        for is_cut_off in [false, true] {
+            world.computer(slow).disk.0.lock().entry_time = entry_time;
+            assert_eq!(world.node(slow).unwrap().propose().await, Ok(()));
+            world.until("all hear of it", 2, || all_hear(entry_time)).await;
+            if is_cut_off {
+                world.net.cuts.send_modify(|cuts| cuts.paths.extend(others().map(|other| (slow, other))));
+                pause(2100..=2100).await;
+            } else {
+                world.computer(slow).disk.0.lock().entry_time = Duration::ZERO;
+                assert_eq!(world.node(slow).unwrap().propose().await, Ok(()));
+                assert_eq!(world.node(slow).unwrap().propose().await, Ok(()));
+                pause(50..=50).await;
+            }
+            assert!(none_hears());
+        }
+    });
+}
+
+#[test]
+fn a_read_does_not_wait_for_a_queue_that_nobody_has_applied() {
+    with_tuned_group(&Tuning { batch_bytes: 200, ..Tuning::default() }, 3, 10, |world| async move {
+        *world.longest_gap.lock() = None;
+        (0..3).for_each(|site| world.computer(site).disk.0.lock().entry_time = Duration::from_millis(5));
+        for _ in 0..400 {
+            spawn(world.node(0).unwrap().propose().map(drop));
+            pause(1..=1).await;
+        }
+        for site in 0..3 {
+            let began = Instant::now();
+            assert!(world.node(site).unwrap().read().await);
+            assert!(began.elapsed() < Duration::from_millis(200), "{:?}, behind over a second of log", began.elapsed());
+        }
+    });
+}
+
+/// Its followers confirm what it has yet to apply.
+async fn reads_under_a_lagging_leader(world: Arc<World>) {
+    let leader = world.leader().unwrap();
+    world.computer(leader).disk.0.lock().entry_time = Duration::from_millis(50);
+    for _ in 0..20 {
+        assert_eq!(world.node((leader + 1) % 3).unwrap().propose().await, Ok(()));
+        assert!(world.node(fastrand::usize(..3)).unwrap().read().await);
+    }
+}
+
+#[test]
+fn a_read_sees_what_was_confirmed_ahead_of_the_leader() {
+    with_group(3, 10, reads_under_a_lagging_leader);
+}
+
+#[test]
+#[should_panic = "a barrier passed at"]
+fn a_barrier_that_asks_no_majority_is_caught() {
+    plant(Some(Bug::BarrierAsksNoMajority));
+    with_group(3, 10, reads_under_a_lagging_leader);
+}

@@ -2,6 +2,7 @@
 //!
 //! `bodies` reads many messages at once. Several readers share the inbox by `claim`, by `turn` (both rest on `leases`) or
 //! in `parts`. `old_pieces` joins the files of earlier versions. `rereading` finds what is no longer damaged.
+//! `waiting` wakes long polls.
 
 pub mod bodies;
 pub mod claim;
@@ -10,6 +11,7 @@ pub mod old_pieces;
 pub mod parts;
 pub mod rereading;
 pub mod turn;
+pub mod waiting;
 
 use crate::access::Access;
 use crate::access::tokens::Way;
@@ -174,31 +176,34 @@ pub struct ListQuery {
 
 pub struct Inbox {
     api: Arc<Api>,
-    selection: Selection,
+    selection: Arc<Selection>,
     order: Order,
 }
 
 impl Inbox {
     /// Waits until there is something to list, and gives the place to list from.
     pub async fn open(api: Arc<Api>, access: &Access, query: ListQuery) -> Result<(Self, Option<u64>)> {
-        let selection = Selection::new(&api, access, query.channel, query.from, query.part)?;
+        let selection = Arc::new(Selection::new(&api, access, query.channel, query.from, query.part)?);
         let cursor = query.after.as_deref().filter(|cursor| !cursor.is_empty());
         let after = cursor.map(|cursor| place(cursor, api.office.incarnation)).transpose()?.flatten();
-        let (mut poll, mut arrivals) = (LongPoll::new(query.wait_s), api.office.signals.inbox.subscribe());
+        let mut poll = LongPoll::new(query.wait_s);
         // Any message ends a wait that has no cursor, so it looks in the order in which they come.
         let order = if after.is_none() { Order::Oldest } else { query.order };
         let (inbox, mut passed) = (Self { api, selection, order }, after);
-        while !poll.is_last_look() && !inbox.finds_any(&mut passed).await? {
-            poll.wait(&inbox.api, arrivals.changed()).await?;
+        while !poll.is_last_look() {
+            let arrived = inbox.api.office.reader().totals()?.header.received;
+            if inbox.finds_any(&mut passed, arrived).await? {
+                break;
+            }
+            poll.wait(&inbox.api, inbox.api.waiting_lists.news(&inbox.selection, arrived)).await?;
         }
         Ok((Self { order: query.order, ..inbox }, if query.order == Order::Oldest { passed } else { after }))
     }
 
     /// Moves `passed` over the messages of other senders and parts, so that a wait reads each of those once.
-    async fn finds_any(&self, passed: &mut Option<u64>) -> Result<bool> {
+    async fn finds_any(&self, passed: &mut Option<u64>, arrived: u64) -> Result<bool> {
         let asked = if self.selection.part.is_some() { LOOK_AHEAD } else { 1 };
         let skips_senders = self.selection.from.is_some() && self.order == Order::Oldest;
-        let arrived = if skips_senders { Some(self.api.office.reader().totals()?.header.received) } else { None };
         loop {
             let rows = self.of_all_parts(*passed, asked)?;
             for row in &rows {
@@ -208,7 +213,7 @@ impl Inbox {
                 *passed = Some(row.message.order);
             }
             if rows.len() < asked {
-                *passed = arrived.max(*passed);
+                *passed = skips_senders.then_some(arrived).max(*passed);
                 return Ok(false);
             }
             tokio::task::yield_now().await;
@@ -223,7 +228,7 @@ impl Inbox {
     }
 
     fn of_all_parts(&self, after: Option<u64>, limit: usize) -> Result<Vec<InboxRow>> {
-        let Selection { channels, from, .. } = &self.selection;
+        let Selection { channels, from, .. } = &*self.selection;
         let newest_first = self.order == Order::Newest;
         let filter = InboxFilter { channels: channels.as_deref(), from: *from, after, newest_first };
         Ok(self.api.office.reader().list_inbox(filter, limit)?)

@@ -61,6 +61,7 @@ impl Server {
         let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
         let api = Arc::new(Api {
             claims: Index::new(&office).into(),
+            waiting_lists: Default::default(),
             tokens: Arc::new(Tokens::open(folder, office.shared_reader(), office.group().map(|_| office.incarnation))?),
             office: Office::new(office, outbox, settings.spares_give_way),
             traffic,
@@ -86,6 +87,8 @@ impl Server {
         runtime.spawn(crate::outbox::excess::watch(api.clone()));
         runtime.spawn(crate::inbox::old_pieces::join(api.clone()));
         runtime.spawn(crate::inbox::claim::stop_listening_when_idle(api.clone()));
+        runtime.spawn(crate::inbox::claim::wake_claims(api.clone()));
+        runtime.spawn(crate::inbox::waiting::wake_lists(api.clone()));
         runtime.spawn(crate::inbox::rereading::run(api.clone()));
         runtime.spawn(crate::outbox::staging::sweep(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));

@@ -26,6 +26,7 @@ pub struct Api {
     /// Tells the uploads that requests to this process have begun from those that it has found.
     pub run: u32,
     pub claims: parking_lot::Mutex<crate::inbox::claim::Index>,
+    pub waiting_lists: crate::inbox::waiting::Lists,
     pub listener: Option<crate::inbox::parts::Listener>,
     pub certificate: Option<Arc<crate::Certificate>>,
     pub turns: crate::inbox::turn::Turns,

@@ -22,9 +22,9 @@ impl LongPoll {
         self.end.is_none()
     }
 
-    /// Waits for `news`, and says whether to look again. It fails as soon as this member knows that it is cut off.
-    pub async fn wait(&mut self, api: &Api, news: impl Future) -> Result<bool> {
-        let Some(end) = self.end else { return Ok(false) };
+    /// Waits for `news`. It fails as soon as this member knows that it is cut off.
+    pub async fn wait(&mut self, api: &Api, news: impl Future) -> Result<()> {
+        let Some(end) = self.end else { return Ok(()) };
         match timeout_at(end, select(pin!(news), pin!(peers::stops_serving(api)))).await {
             Ok(Either::Right(_)) => return Err(peers::not_serving(api)),
             Ok(Either::Left(_)) if Instant::now() < end => {}
@@ -33,6 +33,6 @@ impl LongPoll {
                 self.end = None;
             }
         }
-        Ok(true)
+        Ok(())
     }
 }

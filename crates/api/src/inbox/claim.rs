@@ -8,14 +8,15 @@ mod index;
 mod queues;
 mod release;
 mod unanswered;
+mod waiting;
 
 pub use extend::extend;
 pub use index::{Index, stop_listening_when_idle};
 pub use release::release;
+pub use waiting::wake_claims;
 
 use super::parts::Part;
 use super::{Selection, leases};
-use crate::access::guard::RECHECK_EVERY;
 use crate::access::{Access, key_of};
 use crate::error::{Error, Result};
 use crate::http::long_poll::LongPoll;
@@ -26,7 +27,6 @@ use crate::types::{InboxEntry, Messages};
 use crate::{Api, App, inbox};
 use axum::Json;
 use axum::http::HeaderMap;
-use futures_util::future::select;
 use index::Reservation;
 use queues::{Free, Ready};
 use serde::Deserialize;
@@ -35,11 +35,11 @@ use splitmesh_protocol::{MessageId, OfficeName, Warning};
 use splitmesh_store::InboxRow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZeroUsize;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 use unanswered::Unanswered;
+use waiting::Waiter;
 
 const DEFAULT_LIMIT: usize = 100;
 const LARGEST_LIMIT: usize = 10_000;
@@ -62,7 +62,7 @@ pub struct ClaimQuery {
 /// One try of a claim.
 struct Request<'a> {
     api: &'a Arc<Api>,
-    selection: Selection,
+    selection: Arc<Selection>,
     limit: usize,
     /// It names no queues yet.
     claim: Claim,
@@ -96,16 +96,18 @@ pub async fn claim(
 ) -> Result<Json<Messages<InboxEntry>>> {
     let mut poll = LongPoll::new(query.wait_s);
     let request = Request::new(&api, &access, idempotency_key(&headers)?, query)?;
-    let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
+    let mut waiter = Waiter::new(&api, request.claim.id);
     loop {
         release::those_of_revoked_tokens(&api).await?;
         let is_repeat = request.decision()?.is_some_and(|it| it.stands(api.office.incarnation, leases::now(&api)));
         let (takes, look_again_in) =
             if is_repeat { Default::default() } else { request.choose(poll.is_last_look())? };
-        let news = (pin!(arrivals.changed()), pin!(freed.changed()));
-        if takes.is_empty() && !is_repeat && poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
+        if takes.is_empty() && !is_repeat && !poll.is_last_look() {
+            poll.wait(&api, timeout(look_again_in, waiter.news(&request.selection))).await?;
             continue;
         }
+        let _reserved = Reservation::of(&api, takes.iter().map(|take| take.queue.clone()).collect());
+        waiter.pass_on_the_rest();
         // A keyed claim's "nothing" is logged too, since another of its tries may be under way.
         if takes.is_empty() && !request.claim.is_keyed {
             return Ok(Json(Messages { messages: Vec::new() }));
@@ -144,7 +146,7 @@ fn parse_id(claim: &str) -> Result<u64> {
 
 impl<'a> Request<'a> {
     fn new(api: &'a Arc<Api>, access: &Access, key: Option<&[u8]>, query: ClaimQuery) -> Result<Self> {
-        let selection = Selection::new(api, access, query.channel, query.from, query.part)?;
+        let selection = Arc::new(Selection::new(api, access, query.channel, query.from, query.part)?);
         let limit = query.limit.map_or(DEFAULT_LIMIT, NonZeroUsize::get).min(LARGEST_LIMIT);
         let lease = lease_of(query.lease_s)?;
         let hash =
@@ -166,19 +168,16 @@ impl<'a> Request<'a> {
     }
 
     /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
-    /// With nothing to take, says when that may change with no news.
+    /// With nothing to take, says when a queue that it has left to others may be its own.
     fn choose(&self, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {
         let (mut index, now) = (Index::current(self.api)?, leases::now(self.api));
         let is_anothers = index.left_to_others(self.api, &self.selection);
         let mut takes = self.take_from(index.queues.ready(&self.selection, |it| !is_anothers(it.from)))?;
-        let mut look_again_in = index.queues.next_expiry().map_or(Duration::MAX, |until| until.saturating_sub(now));
+        let mut look_again_in = Duration::MAX;
         if takes.is_empty() && index.queues.ready(&self.selection, |_| true).next().is_some() {
             let is_left_over = |ready: &Ready| is_last_look || now >= ready.since + HEAD_START;
             takes = self.take_from(index.queues.ready(&self.selection, is_left_over))?;
-            look_again_in = look_again_in.min(HEAD_START);
-        }
-        if index.queues.holders().next().is_some() {
-            look_again_in = look_again_in.min(RECHECK_EVERY);
+            look_again_in = HEAD_START;
         }
         Ok((takes, look_again_in))
     }
@@ -206,7 +205,6 @@ impl<'a> Request<'a> {
     /// Reading the entries can take long, so that comes first. A lease that lapsed meanwhile would count as an attempt.
     /// `None` if it has lost every queue, and is to look again.
     async fn propose(&self, takes: &[Take]) -> Result<Option<Vec<InboxEntry>>> {
-        let _reserved = Reservation::of(self.api, takes.iter().map(|take| take.queue.clone()).collect());
         let entries = inbox::entries(self.api, &Vec::from_iter(takes.iter().flat_map(|it| it.rows.clone()))).await?;
         let (candidates, finished) =
             (takes.iter().map(Take::candidate).collect(), self.api.claims.lock().queues.take_finished());

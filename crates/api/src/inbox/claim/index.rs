@@ -3,6 +3,7 @@
 //! It is only a guide: the log grants no queue that is held, whatever a stale table says.
 
 use super::queues::Queues;
+use super::waiting::Claims;
 use crate::Api;
 use crate::error::Result;
 use crate::inbox::parts::{SHARDS, shard_of};
@@ -14,9 +15,10 @@ use splitmesh_protocol::store::{Change, InboxQueue, LeaseKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::{InboxFilter, InboxRow};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::broadcast::{Receiver, error::TryRecvError};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// Past so many arrivals, it is quicker to look up the head of each queue afresh.
 const MOST_ARRIVALS: usize = 16_384;
@@ -29,6 +31,8 @@ const FEW_COMMITS: usize = 4;
 
 pub struct Index {
     pub(super) queues: Queues,
+    pub(super) waiting: Claims,
+    pub(super) has_new_waiter: Arc<Notify>,
     /// `None` until the first claim, and when the table must be read afresh.
     events: Option<Receiver<Vec<Change>>>,
     /// Whether a claim has used it since [`stop_listening_when_idle`] last looked.
@@ -46,13 +50,22 @@ pub struct Index {
 impl Index {
     pub fn new(office: &Handle) -> Self {
         let (queues, view) = (Queues::new(office.incarnation), office.peers.as_ref().map(|it| it.view_state.clone()));
-        Self { queues, events: None, is_in_use: false, view, arrived: 0, grants: BTreeMap::new(), left: None }
+        let (waiting, has_new_waiter, grants) = Default::default();
+        Self { queues, waiting, has_new_waiter, events: None, is_in_use: false, view, arrived: 0, grants, left: None }
     }
 
     pub(super) fn current(api: &Api) -> Result<MutexGuard<'_, Self>> {
         let mut index = api.claims.lock();
         index.is_in_use = true;
-        index.refresh(api).map(|()| index)
+        index.refresh(api)?;
+        index.offer(BTreeSet::new());
+        Ok(index)
+    }
+
+    /// Offers the queues that have become ready to the claims that wait, and those of `declined` that still are.
+    pub(super) fn offer(&mut self, mut declined: BTreeSet<InboxQueue>) {
+        declined.append(&mut self.queues.take_newly_ready());
+        declined.into_iter().filter(|queue| self.queues.is_ready(queue)).for_each(|queue| self.waiting.offer(queue));
     }
 
     /// Says which senders a claim should leave to the workers at the members that store their mail, so that members
@@ -105,6 +118,7 @@ impl Index {
                         {
                             self.grants.insert(member, Instant::now());
                         }
+                        lease.iter().for_each(|lease| self.waiting.wake_tries_of(lease.claim));
                         self.queues.set_lease(&queue, lease);
                     }
                     _ => {}
@@ -129,13 +143,15 @@ impl Index {
         self.arrived = reader.totals()?.header.received;
         let heads = reader.inbox_heads(None)?.into_iter().map(|row| (row.message.order, queue_of(row)));
         let of_queue = |(key, lease)| if let LeaseKey::Queue(queue) = key { Some((queue, lease)) } else { None };
-        let leases = reader.leases()?.into_iter().filter_map(of_queue).collect();
+        let leases: Vec<_> = reader.leases()?.into_iter().filter_map(of_queue).collect();
+        // One of them may have been granted to another try of a claim that waits.
+        leases.iter().for_each(|(_, lease)| self.waiting.wake_tries_of(lease.claim));
         self.queues.replace(heads.map(|(order, queue)| (queue, order)).collect(), leases);
         Ok(events)
     }
 }
 
-pub async fn stop_listening_when_idle(api: std::sync::Arc<Api>) {
+pub async fn stop_listening_when_idle(api: Arc<Api>) {
     loop {
         tokio::time::sleep(LISTENING_FOR).await;
         let mut index = api.claims.lock();
@@ -158,10 +174,9 @@ impl<'a> Reservation<'a> {
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        let (Self(api, queues), mut is_any_ready) = (self, false);
-        let mut index = api.claims.lock();
-        queues.iter().for_each(|queue| is_any_ready |= index.queues.unreserve(queue));
-        api.office.signals.queue_freed.send_if_modified(|()| is_any_ready);
+        let mut index = self.0.claims.lock();
+        self.1.iter().for_each(|queue| index.queues.unreserve(queue));
+        index.offer(BTreeSet::new());
     }
 }
 

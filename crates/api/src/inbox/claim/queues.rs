@@ -25,6 +25,7 @@ pub struct Queues {
     /// How many queues each scoped token holds.
     holders: BTreeMap<String, usize>,
     finished: BTreeSet<InboxQueue>,
+    newly_ready: BTreeSet<InboxQueue>,
 }
 
 #[derive(Default)]
@@ -65,7 +66,19 @@ pub struct Free<'a> {
 impl Queues {
     pub fn new(incarnation: Incarnation) -> Self {
         let (now, latest, all, heads, ready, ready_by_channel, held_until, holders, finished) = Default::default();
-        Self { incarnation, now, latest, all, heads, ready, ready_by_channel, held_until, holders, finished }
+        Self {
+            incarnation,
+            now,
+            latest,
+            all,
+            heads,
+            ready,
+            ready_by_channel,
+            held_until,
+            holders,
+            finished,
+            newly_ready: BTreeSet::new(),
+        }
     }
 
     /// Ends the leases that have run out by `now`.
@@ -144,9 +157,16 @@ impl Queues {
         self.change(queue, |state| state.reservations += 1);
     }
 
-    /// Says whether the queue is now ready.
-    pub fn unreserve(&mut self, queue: &InboxQueue) -> bool {
+    pub fn unreserve(&mut self, queue: &InboxQueue) {
         self.change(queue, |state| state.reservations -= 1);
+    }
+
+    /// Some may no longer be.
+    pub fn take_newly_ready(&mut self) -> BTreeSet<InboxQueue> {
+        std::mem::take(&mut self.newly_ready)
+    }
+
+    pub fn is_ready(&self, queue: &InboxQueue) -> bool {
         self.all.get(queue).and_then(|state| state.place).is_some_and(|place| self.ready.contains_key(&place))
     }
 
@@ -171,7 +191,7 @@ impl Queues {
         let (queue, mut state) = self.all.remove_entry(queue).unwrap_or_else(|| (queue.clone(), State::default()));
         let ready_since = self.unfile(&queue, &state);
         change(&mut state);
-        self.file(&queue, &mut state, ready_since.unwrap_or(self.now));
+        self.file(&queue, &mut state, ready_since);
         if state.head.is_some() || state.lease.is_some() || state.reservations > 0 {
             self.all.insert(queue, state);
         }
@@ -191,7 +211,7 @@ impl Queues {
         self.ready_by_channel.remove(&(queue.channel.clone(), state.place?)).map(|ready| ready.since)
     }
 
-    fn file(&mut self, queue: &InboxQueue, state: &mut State, ready_since: Time) {
+    fn file(&mut self, queue: &InboxQueue, state: &mut State, ready_since: Option<Time>) {
         let Some(head) = state.head else { return self.finished.extend(state.lease.as_ref().map(|_| queue.clone())) };
         self.heads.insert(head, queue.clone());
         let holding = state.lease.as_ref().filter(|lease| lease.holds(head, self.incarnation, self.now));
@@ -199,7 +219,8 @@ impl Queues {
             self.held_until.insert((*until, head));
             holder.iter().for_each(|holder| *self.holders.entry(holder.clone()).or_default() += 1);
         } else if state.reservations == 0 {
-            let ready = Ready { head, from: queue.from, since: ready_since };
+            self.newly_ready.extend(ready_since.is_none().then(|| queue.clone()));
+            let ready = Ready { head, from: queue.from, since: ready_since.unwrap_or(self.now) };
             let delay = state.lease.as_ref().filter(|lease| lease.claim == Lease::DELAY && head <= lease.last);
             let (order, delayed_until) = delay.map_or((head, None), |delay| (self.latest, delay.until));
             let place = *state.place.get_or_insert(Place { order, delayed_until, head });

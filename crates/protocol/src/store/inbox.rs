@@ -175,11 +175,11 @@ fn remove<T: Tables>(tables: &mut T, row: T::InboxRow) -> Result<Incoming, T::Er
 }
 
 /// Removes a message and the pieces before it, and lists them in order.
-fn remove_with_pieces<T: Tables>(tables: &mut T, id: MessageId) -> Result<Vec<Incoming>, T::Error> {
-    let (mut removed, mut next) = (Vec::new(), Some(id));
-    while let Some(row) = next.map(|id| tables.incoming(id)).transpose()?.flatten() {
+fn remove_with_pieces<T: Tables>(tables: &mut T, last: T::InboxRow) -> Result<Vec<Incoming>, T::Error> {
+    let (mut removed, mut next) = (Vec::new(), Some(last));
+    while let Some(row) = next {
         let message = remove(tables, row)?;
-        next = message.piece.and_then(|piece| piece.after);
+        next = message.piece.and_then(|piece| piece.after).map(|id| tables.incoming(id)).transpose()?.flatten();
         removed.push(message);
     }
     removed.reverse();
@@ -190,10 +190,8 @@ fn remove_with_pieces<T: Tables>(tables: &mut T, id: MessageId) -> Result<Vec<In
 pub fn collect<T: Tables>(tables: &mut T, ids: &[MessageId], rejection: Option<&str>) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
     for id in ids {
-        if tables.incoming(*id)?.is_none_or(|row| row.borrow().is_inner_piece()) {
-            continue;
-        }
-        let pieces = remove_with_pieces(tables, *id)?;
+        let Some(row) = tables.incoming(*id)?.filter(|row| !row.borrow().is_inner_piece()) else { continue };
+        let pieces = remove_with_pieces(tables, row)?;
         // Nobody could read it, so its sender must hear that it was lost, and not that it was collected.
         let damaged = pieces.iter().any(|piece| piece.damaged);
         for piece in pieces {

@@ -207,7 +207,7 @@ impl Writer {
 
     pub fn on_outcome(&mut self, now: Duration, job: u64, outcome: Outcome) {
         let Some(open) = self.proposed.remove(&job) else { return };
-        self.leave_window(&open);
+        self.leave_window(now, &open);
         if outcome == Outcome::Done {
             if open.job.kind == Kind::Commands {
                 self.command_delay.note(now, open.since);
@@ -221,7 +221,7 @@ impl Writer {
         let follows = |later: &Open| later.writer == open.writer && later.job.kind == Kind::Commands;
         let is_ordered = open.job.kind == Kind::Commands;
         let later: Vec<_> = self.proposed.extract_if(.., |_, later| is_ordered && follows(later)).collect();
-        later.iter().for_each(|(_, open)| self.leave_window(open));
+        later.iter().for_each(|(_, open)| self.leave_window(now, open));
         for open in std::iter::once(open).chain(later.into_iter().map(|(_, open)| open)) {
             self.begin(now, open.job, open.turn);
         }
@@ -378,14 +378,14 @@ impl Writer {
             && let Some(job) = self.next_commands()
         {
             self.in_order.pop_first();
-            self.window.enter(self.placing[&job].job.entry.len() as u64);
+            self.window.enter(now, self.placing[&job].job.entry.len() as u64);
             self.propose(now, job);
         }
     }
 
-    fn leave_window(&mut self, open: &Open) {
+    fn leave_window(&mut self, now: Duration, open: &Open) {
         if open.job.kind == Kind::Commands && Some(open.writer) == self.session {
-            self.window.leave(open.proposed_at, open.job.entry.len() as u64, self.next_commands().is_some());
+            self.window.leave(now, open.proposed_at, open.job.entry.len() as u64, self.next_commands().is_some());
         }
     }
 

@@ -145,7 +145,7 @@ async fn deliver(process: &Process, plan: Plan) {
         process.is_own.send_modify(|is_own| *is_own &= batch.view.is_own);
         return report::publish(process);
     };
-    tell_backlog(process, began.elapsed());
+    tell_backlog(process, began);
     let (checkpoint, digests) = progress.chain(&digests);
     process.matching.end_batch(number, digests, process.tuning.digests_kept);
     let is_news =
@@ -157,10 +157,11 @@ async fn deliver(process: &Process, plan: Plan) {
     matching::confirm(process);
 }
 
-fn tell_backlog(process: &Process, took: Duration) {
-    if process.backlogs.lock().note(process.me, took) {
+fn tell_backlog(process: &Process, began: Instant) {
+    let news = process.backlogs.lock().end_batch(process.me, began);
+    if let Some(backlog) = news {
         let others = process.peers.addresses().into_keys().filter(|&member| member != process.me);
-        process.peers.notify(others, &Request::Backlog(took.as_micros() as u64));
+        process.peers.notify(others, &Request::Backlog(backlog.as_micros() as u64));
     }
 }
 

@@ -79,7 +79,7 @@ pub enum Request {
     Synced(#[n(0)] LogId),
     #[n(19)]
     Zone(#[n(0)] MemberId, #[n(1)] String),
-    /// The microseconds that a member's last batch took to apply. It has no reply.
+    /// What a member had left to apply, in microseconds. It has no reply.
     #[n(20)]
     Backlog(#[n(0)] u64),
     /// To the leader: as `ReadIndex`, for all that was confirmed and not all that was committed.

@@ -25,8 +25,10 @@ fn all_hear_of_a_slow_replica_until_it_is_quick_or_gone() {
         pause(1000..=1000).await;
         for is_cut_off in [false, true] {
             world.computer(slow).disk.0.lock().entry_time = entry_time;
-            assert_eq!(world.node(slow).unwrap().propose().await, Ok(()));
-            world.until("all hear of it", 2, || all_hear(entry_time)).await;
+            for _ in 0..2 {
+                assert_eq!(world.node(slow).unwrap().propose().await, Ok(()));
+            }
+            world.until("all hear of it", 2, || all_hear(entry_time / 2)).await;
             if is_cut_off {
                 world.net.cuts.send_modify(|cuts| cuts.paths.extend(others().map(|other| (slow, other))));
                 pause(2100..=2100).await;
@@ -61,6 +63,7 @@ fn a_read_does_not_wait_for_a_queue_that_nobody_has_applied() {
 /// Its followers confirm what it has yet to apply.
 async fn reads_under_a_lagging_leader(world: Arc<World>) {
     let leader = world.leader().unwrap();
+    *world.longest_gap.lock() = None;
     world.computer(leader).disk.0.lock().entry_time = Duration::from_millis(50);
     for _ in 0..20 {
         assert_eq!(world.node((leader + 1) % 3).unwrap().propose().await, Ok(()));

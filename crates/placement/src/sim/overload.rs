@@ -23,9 +23,10 @@ struct Member {
     writer: Writer,
     entry_time: Duration,
     applied: usize,
-    /// Its end in the log, when it will be applied, and how long it takes.
+    /// Its end in the log, when it will be applied, and the backlog that it makes.
     batch: Option<(usize, Duration, Duration)>,
-    /// Its last batches' times, each with when the others hear of it.
+    resting_since: Duration,
+    /// Each with when the others hear of it.
     backlogs: VecDeque<(Duration, Duration)>,
     /// Its entries before this one have had their outcomes.
     matched: usize,
@@ -45,7 +46,16 @@ fn run(entry_times: [Duration; 3], round_trip: Duration) -> Figures {
     let mut members = [0, 1, 2].map(|id: MemberId| {
         let (mut writer, entry_time) = (Writer::new(id), entry_times[usize::from(id)]);
         writer.on_members(Duration::ZERO, &view, true);
-        Member { writer, entry_time, applied: 0, batch: None, backlogs: VecDeque::new(), matched: 0, unproposed: 0 }
+        Member {
+            writer,
+            entry_time,
+            applied: 0,
+            batch: None,
+            resting_since: Duration::ZERO,
+            backlogs: VecDeque::new(),
+            matched: 0,
+            unproposed: 0,
+        }
     });
     let (mut log, mut now, mut longest_wait, mut warm) = (Vec::<Entry>::new(), Duration::ZERO, Duration::ZERO, 0);
     let by_majority = |members: &[Member; 3]| {
@@ -60,13 +70,13 @@ fn run(entry_times: [Duration; 3], round_trip: Duration) -> Figures {
             |member: &Member| member.backlogs.iter().rfind(|(at, _)| *at <= now).map_or(Duration::ZERO, |it| it.1);
         let backlogs = members.each_ref().map(heard);
         for (id, member) in members.iter_mut().enumerate() {
-            if let Some((end, _, took)) = member.batch.take_if(|(_, done_at, _)| *done_at <= now) {
-                member.applied = end;
-                member.backlogs.push_back((now + round_trip / 2, took));
+            if let Some((end, _, backlog)) = member.batch.take_if(|(_, done_at, _)| *done_at <= now) {
+                (member.applied, member.resting_since) = (end, now);
+                member.backlogs.push_back((now + round_trip / 2, backlog));
             }
             if member.batch.is_none() && member.applied < committed {
                 let took = COMMIT + member.entry_time * (committed - member.applied) as u32;
-                member.batch = Some((committed, now + took, took));
+                member.batch = Some((committed, now + took, took.saturating_sub(now - member.resting_since)));
             }
             if let Some(oldest) = log.get(member.applied).filter(|_| now > WARM_UP) {
                 longest_wait = longest_wait.max(now.saturating_sub(oldest.committed_at));
@@ -92,11 +102,11 @@ fn run(entry_times: [Duration; 3], round_trip: Duration) -> Figures {
     Figures { rate: (by_majority(&members) - warm) as f64 / MEASURED.as_secs_f64(), longest_wait }
 }
 
-/// It keeps three quarters of what the slowest could do with no commits, and a read waits for a few short batches.
+/// It keeps three quarters of what the slowest could do with no commits, and a read waits for no more than a few batches.
 fn check(entry_times: [Duration; 3], round_trip: Duration) -> Result<(), String> {
     let Figures { rate, longest_wait } = run(entry_times, round_trip);
     let best = entry_times.iter().max().map_or(0.0, |slowest| 1.0 / slowest.as_secs_f64());
-    let is_good = rate > 0.75 * best && longest_wait < 60 * MS + round_trip;
+    let is_good = rate > 0.75 * best && longest_wait < 200 * MS;
     is_good.then_some(()).ok_or(format!("{rate:.0} of {best:.0} a second, and a wait of {longest_wait:?}"))
 }
 

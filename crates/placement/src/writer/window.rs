@@ -6,8 +6,8 @@ use splitmesh_planted::{Bug, is_planted};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A longer batch of the log narrows the window. A read waits for about two.
-pub const SHORT_BATCH: Duration = Duration::from_millis(8);
+/// A longer backlog narrows the window. A read waits for about so much.
+const SHORT_BACKLOG: Duration = Duration::from_millis(8);
 /// The longest that an entry keeps its place for the sake of a slow member, so that none can stop the mail.
 const LONGEST_HOLD: Duration = Duration::from_millis(50);
 /// The deliveries of about a hundred notes.
@@ -15,20 +15,27 @@ const LEAST_BYTES: u64 = 16 << 10;
 const MOST_BYTES: u64 = 2 << 20;
 /// A window's worth of entries changes it by one part in so many.
 const STEP: u64 = 4;
+/// Timers are no finer.
+const PACING_SLACK: Duration = Duration::from_millis(2);
 
 pub struct Window {
     bytes: u64,
-    /// The time that the slowest serving member took for its last batch.
+    /// What the slowest serving member had left to apply.
     backlog: Duration,
     /// Entries that a majority has applied and the slowest member may not have: when each was proposed, and its bytes.
     applied: VecDeque<(Duration, u64)>,
     /// Those, and the entries that have no outcome yet.
     taken: u64,
+    /// From a proposal to its outcome. It falls at once and rises slowly.
+    round_trip: Duration,
+    /// Entries are spread over that, or distant members would get a whole window as one batch, and then idle.
+    next_turn_at: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: 2 * LEAST_BYTES, backlog: Duration::ZERO, applied: VecDeque::new(), taken: 0 }
+        let (backlog, applied, taken, round_trip, next_turn_at) = Default::default();
+        Self { bytes: 2 * LEAST_BYTES, backlog, applied, taken, round_trip, next_turn_at }
     }
 }
 
@@ -39,27 +46,39 @@ impl Window {
 
     /// An entry of any length fits while there is room at all.
     pub fn has_room(&mut self, now: Duration) -> bool {
-        while self.opens_at().is_some_and(|at| at <= now) {
+        while self.next_release().is_some_and(|at| at <= now) {
             self.taken -= self.applied.pop_front().map_or(0, |(_, len)| len);
         }
-        self.taken < self.bytes
+        self.taken < self.bytes && self.paced_until().is_none_or(|at| at <= now)
     }
 
-    /// When it gains room with no news.
+    /// When it may gain room with no news.
     pub fn opens_at(&self) -> Option<Duration> {
-        let hold = self.backlog.saturating_sub(SHORT_BATCH).min(LONGEST_HOLD);
+        self.next_release().into_iter().chain(self.paced_until().filter(|_| self.taken < self.bytes)).min()
+    }
+
+    fn next_release(&self) -> Option<Duration> {
+        let hold = self.backlog.saturating_sub(SHORT_BACKLOG).min(LONGEST_HOLD);
         self.applied.front().map(|(proposed_at, _)| *proposed_at + hold)
     }
 
-    pub fn enter(&mut self, len: u64) {
+    /// A light load never waits.
+    fn paced_until(&self) -> Option<Duration> {
+        (self.taken >= LEAST_BYTES / 4).then(|| self.next_turn_at.saturating_sub(PACING_SLACK))
+    }
+
+    pub fn enter(&mut self, now: Duration, len: u64) {
         self.taken += len;
+        let share = len.min(self.bytes) as f64 / self.bytes as f64;
+        self.next_turn_at = (self.next_turn_at.max(now) + self.round_trip.mul_f64(share)).min(now + self.round_trip);
     }
 
     /// It widens only while commands wait for it, or a quiet hour would let the next burst in whole.
-    pub fn leave(&mut self, proposed_at: Duration, len: u64, is_waited_for: bool) {
+    pub fn leave(&mut self, now: Duration, proposed_at: Duration, len: u64, is_waited_for: bool) {
         self.applied.push_back((proposed_at, len));
+        self.round_trip = now.saturating_sub(proposed_at).min(self.round_trip + PACING_SLACK / 2);
         let step = len.min(self.bytes) / STEP;
-        if self.backlog > SHORT_BATCH {
+        if self.backlog > SHORT_BACKLOG {
             self.bytes = (self.bytes - step).max(LEAST_BYTES);
         } else if is_waited_for {
             self.bytes = (self.bytes + step).min(MOST_BYTES);

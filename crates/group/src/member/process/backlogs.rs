@@ -1,4 +1,5 @@
-//! How long each member's last batch took. A batch has all that was committed, so that is what it had left to apply.
+//! What each member had left to apply: the time of its last batch, which has all that was committed, less the rest
+//! that it had before. Without that, a burst from afar would pass for an overload.
 
 use crate::agreed::entry::MemberId;
 use std::collections::BTreeMap;
@@ -11,22 +12,35 @@ const WORTH_TELLING: Duration = Duration::from_millis(4);
 const LEAST_LIFE: Duration = Duration::from_millis(100);
 const LONGEST_LIFE: Duration = Duration::from_secs(2);
 
-/// Each with the time until which it counts.
 #[derive(Default)]
-pub struct Backlogs(BTreeMap<MemberId, (Duration, Instant)>);
+pub struct Backlogs {
+    /// Each with the time until which it counts.
+    by_member: BTreeMap<MemberId, (Duration, Instant)>,
+    resting_since: Option<Instant>,
+}
 
 impl Backlogs {
+    /// This member has just ended a batch. Gives its backlog, if that is news.
+    pub fn end_batch(&mut self, me: MemberId, began: Instant) -> Option<Duration> {
+        let rest = self.resting_since.replace(Instant::now()).map_or(Duration::MAX, |since| began - since);
+        let backlog = began.elapsed().saturating_sub(rest);
+        self.note(me, backlog).then_some(backlog)
+    }
+
     /// Says whether that is news.
-    pub fn note(&mut self, member: MemberId, took: Duration) -> bool {
-        if took < WORTH_TELLING {
-            return self.0.remove(&member).is_some();
+    pub fn note(&mut self, member: MemberId, backlog: Duration) -> bool {
+        if backlog < WORTH_TELLING {
+            return self.by_member.remove(&member).is_some();
         }
-        let life = took.saturating_mul(2).clamp(LEAST_LIFE, LONGEST_LIFE);
-        self.0.insert(member, (took, Instant::now() + life));
+        let life = backlog.saturating_mul(2).clamp(LEAST_LIFE, LONGEST_LIFE);
+        self.by_member.insert(member, (backlog, Instant::now() + life));
         true
     }
 
     pub fn of(&self, member: MemberId) -> Duration {
-        self.0.get(&member).filter(|(_, until)| Instant::now() < *until).map_or(Duration::ZERO, |(took, _)| *took)
+        self.by_member
+            .get(&member)
+            .filter(|(_, until)| Instant::now() < *until)
+            .map_or(Duration::ZERO, |(backlog, _)| *backlog)
     }
 }

@@ -8,6 +8,7 @@
 
 mod backpressure;
 mod checking;
+mod collectors;
 mod custodian;
 mod damaged_start;
 mod drift;

@@ -12,7 +12,7 @@ use splitmesh_protocol::{Incarnation, ShardMap};
 use splitmesh_roster::OfficeId;
 use splitmesh_store::{Commit, Error, Placements, Progressed, Replication, Result, Staged, Store};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const NO_ROOM: &str = "too few members have room for it";
 const EXPIRE_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -247,8 +247,11 @@ impl Effects {
             }
             Action::Client { operation, provided, .. } => {
                 answer = operation.carry_out(&provided, commit, |commit, command| {
-                    self.applier
-                        .apply(Issuer::Client { is_own }, command, |shard_map| apply(commit, command, shard_map))
+                    self.applier.apply(Issuer::Client { is_own }, command, |shard_map| {
+                        apply(commit, command, shard_map).inspect(|changes| {
+                            replica.shared.copies.collectors.note(from, changes, Instant::now());
+                        })
+                    })
                 })?;
                 if has_faulty_memory()
                     && let Ok([Admission::New(message, _)]) = answer.as_deref_mut()

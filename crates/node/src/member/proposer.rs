@@ -11,7 +11,7 @@ use splitmesh_sharing::Piece;
 use splitmesh_store::{Sealer, Staging};
 use std::io;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// One entry takes no more of the office's commands once it has this much, so that the next can be on its way.
 const ENTRY_BYTES: usize = 1 << 20;
@@ -80,8 +80,9 @@ impl Proposer {
         *self.shared.outbox.limits.lock()
     }
 
-    /// A body is best held by the member that holds the conversation in which it goes on. Gives only bodies that go on:
-    /// a delivery's memory is counted once, so its sealed copy must take the place of the plain one.
+    /// A body is best held by the member that holds the conversation in which it goes on, or where it will be collected.
+    /// Gives only bodies that go on: a delivery's memory is counted once, so its sealed copy must take the place of the
+    /// plain one.
     fn stage(&self, staging: &mut Staging, command: &mut Command) -> io::Result<Vec<Option<Content>>> {
         let peers = match &*command {
             Command::Accept(drafts) | Command::AcceptOverSpares(drafts) | Command::AcceptUpload { drafts, .. } => {
@@ -95,7 +96,8 @@ impl Proposer {
         let view_state = self.shared.to_office.view_state.borrow();
         let readers: Vec<_> = peers.into_iter().map(|peer| view_state.shard_map.owner_of(peer)).collect();
         drop(view_state);
-        let contents = staging.add_command(command, readers.iter().copied())?;
+        let collector = self.shared.copies.collectors.reader_of(command, Instant::now());
+        let contents = staging.add_command(command, readers.iter().copied().chain([collector]))?;
         Ok(contents.into_iter().map(|content| content.filter(|_| !readers.is_empty())).collect())
     }
 

@@ -1,6 +1,7 @@
 //! What a member's threads share, grouped by who uses it.
 
 use super::backpressure::IncomingPuts;
+use super::collectors::Collectors;
 use super::custodian::Nudge;
 use super::gate::Gate;
 use super::holding::Holding;
@@ -79,6 +80,7 @@ pub struct Copies {
     /// The holder must hear of every batch, also of those that are matched while this process is outside the view.
     pub placement_gate: Gate,
     pub incoming_puts: IncomingPuts,
+    pub collectors: Collectors,
     pub has_long_queues: AtomicBool,
     /// When a read from each other member last failed.
     pub failed_reads: Mutex<HashMap<MemberId, std::time::Instant>>,
@@ -173,6 +175,7 @@ impl Shared {
                 holding: Holding::start(member, store.dir(), named, store.pins())?,
                 placement_gate: Gate::default(),
                 incoming_puts: IncomingPuts::new(),
+                collectors: Collectors::default(),
                 has_long_queues: AtomicBool::new(false),
                 failed_reads: Mutex::default(),
                 nudges,

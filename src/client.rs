@@ -41,7 +41,7 @@ pub struct OfficeDir {
 pub enum Error {
     #[error("the office in {} does not answer: {cause}. {}", dir.display(), advice(dir))]
     Unreachable { dir: PathBuf, cause: std::io::Error },
-    #[error("{}{}", if .0.error == Code::OutcomeUnknown { "" } else { "the office refused: " }, plain(&.0.message))]
+    #[error("{}{}", if matches!(.0.error, Code::OutcomeUnknown | Code::NoAnswer | Code::OfficeTooOld) { "" } else { "the office refused: " }, plain(&.0.message))]
     Refused(ErrorBody),
 }
 
@@ -397,7 +397,7 @@ fn is_unreachable(error: &anyhow::Error) -> bool {
 
 /// Whether the same request may soon succeed.
 pub fn may_pass(error: &anyhow::Error) -> bool {
-    is_unreachable(error) || matches!(code_of(error), Some(Code::Busy | Code::OutcomeUnknown))
+    is_unreachable(error) || matches!(code_of(error), Some(Code::Busy | Code::OutcomeUnknown | Code::NoAnswer))
 }
 
 pub fn code_of(error: &anyhow::Error) -> Option<Code> {
@@ -416,7 +416,7 @@ fn given<'a>(query: impl IntoIterator<Item = (&'a str, Option<&'a str>)>) -> Vec
     query.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
 }
 
-fn path_of(collection: &str, id: &str) -> Result<String> {
+pub fn path_of(collection: &str, id: &str) -> Result<String> {
     ensure!(id.parse::<splitmesh_protocol::MessageId>().is_ok(), "{id:?} is not a message's id");
     Ok(format!("{collection}/{id}"))
 }

@@ -1,9 +1,10 @@
 //! A sent message's state and exposure, and an office's budget, for a person to read.
 
-use crate::output::plain;
-use indicatif::HumanBytes;
-use splitmesh_api::{BulletinReport, DEFAULT_CHANNEL, ExposureView, Message, Priority, State};
+use crate::output::{count, plain};
+use indicatif::{HumanBytes, HumanDuration};
+use splitmesh_api::{BulletinReport, DEFAULT_CHANNEL, ExposureView, Message, Priority, RemoteMessage, State, Waiting};
 use splitmesh_node::traffic::TrafficStatus;
+use std::time::Duration;
 
 const BAR_WIDTH: usize = 40;
 
@@ -20,6 +21,18 @@ fn standing(state: State, reason: &Option<String>, maybe_delivered: bool) -> Str
 pub fn message(message: &Message) -> String {
     let labels = labels(&message.channel, message.priority, message.subject.as_deref());
     format!("{} to {}{labels}: {}", message.id, plain(&message.to), state(message))
+}
+
+pub fn remote_message(message: &RemoteMessage) -> String {
+    let RemoteMessage { id, to, state, reason, maybe_delivered, priority, .. } = message;
+    let labels = labels(DEFAULT_CHANNEL, *priority, None);
+    format!("{id} to {}{labels}: {}", plain(to), standing(*state, reason, *maybe_delivered))
+}
+
+/// Such as `3 messages for Goma, unmoved for 14 minutes (recipient_unreachable)`.
+pub fn waiting(Waiting { to, reason, messages, waited_s }: &Waiting) -> String {
+    let (to, waited) = (plain(to.as_deref().unwrap_or("other offices")), Duration::from_secs((*waited_s).into()));
+    format!("{} for {to}, unmoved for {} ({})", count(*messages, "message"), HumanDuration(waited), plain(reason))
 }
 
 /// Such as ` [security] [urgent] "Road closed"`. Defaults are left out.

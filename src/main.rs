@@ -118,7 +118,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Office(args) => node::run(args, |dir| {
                 admin::porch::wait_until_ready(dir)?;
-                splitmesh_office::run(dir)
+                splitmesh_office::run(dir, Some(doctor::for_observer))
             }),
             Self::Relay(args) => node::run(args, splitmesh_node::relay::run),
             Self::Join(args) => admin::join::run(args),

@@ -2,7 +2,7 @@
 #![no_main]
 
 use splitmesh_protocol::wire::{
-    Address, Author, Body, Control, Echo, Findings, Frame, Note, Sealed, ShareFrame, StockFrame, Waybill,
+    Address, Author, Body, Control, DispatchShare, Echo, Findings, Frame, Health, Note, Sealed, ShareFrame, StockFrame, Waybill,
 };
 use splitmesh_roster::{Identity, NetworkId, OfficeId};
 use splitmesh_sharing::TagKey;
@@ -47,6 +47,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Ok(Body::Waybill(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Echo(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Findings(sealed)) => assert!(sealed.open(&other_key).is_none()),
+        Ok(Body::Dispatch(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Seek | Body::Absent | Body::OtherVersion | Body::Unknown) | Err(_) => {}
     }
 
@@ -56,7 +57,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(control) = open(&body) {
         assert_eq!(open(&control.seal(&KEY, &AUTHOR)), Some(control));
     }
-    for kind in [Waybill::KIND, Echo::KIND, Findings::KIND] {
+    for kind in [Waybill::KIND, Echo::KIND, Findings::KIND, Health::KIND, DispatchShare::KIND] {
         let mut body = [&[kind], bytes].concat();
         KEY.seal(&[kind], &mut body, 1);
         if let Some(resealed) = reseal(&body) {
@@ -73,6 +74,8 @@ fn reseal(body: &[u8]) -> Option<Vec<u8>> {
         Ok(Body::Waybill(sealed)) => again(sealed),
         Ok(Body::Echo(sealed)) => again(sealed),
         Ok(Body::Findings(sealed)) => again(sealed),
+        Ok(Body::Health(sealed)) => again(sealed),
+        Ok(Body::Dispatch(sealed)) => again(sealed),
         _ => panic!("not a note"),
     }
 }

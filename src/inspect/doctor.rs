@@ -6,6 +6,7 @@ mod members;
 mod office;
 mod readers;
 mod relays;
+mod remote;
 mod roster;
 
 use crate::client::{Client, has_tried_its_links};
@@ -15,13 +16,14 @@ use crate::output::{self, plain, say};
 use anyhow::{Context, Result};
 use finding::Finding;
 use relays::Prober;
-use splitmesh_api::{Message, Messages, Status};
+pub use remote::for_observer;
+use splitmesh_api::{Diagnosis, Message, Messages, Status};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::Proxy;
 use splitmesh_node::relay::read_standing;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
 use splitmesh_protocol::RelayStanding;
-use splitmesh_roster::PublicKey;
+use splitmesh_roster::{PublicKey, Roster};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -32,35 +34,42 @@ const SETTLING: Duration = Duration::from_secs(10);
 pub struct Args {
     #[command(flatten)]
     node: NodeDir,
+    /// Have that office examine itself, if this one is an observer
+    #[arg(long, value_name = "OFFICE")]
+    at: Option<String>,
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let progress = output::spinner("examining the node, and trying its relays");
-    let findings = examine(&Folder::at(&args.node.dir)).unwrap_or_else(|error| {
-        vec![Finding::bad("folder", "bad_folder", format!("{error:#}"), "Check --dir, and run as the node's own user.")]
-    });
-    drop(progress);
-
-    let healthy = findings.iter().all(|finding| finding.problem.is_none());
+    let diagnosis = match &args.at {
+        Some(office) => Client::open(&args.node.dir)?.get("fleet/doctor", &[("at", office)])?,
+        None => examine_here(&Folder::at(&args.node.dir)),
+    };
     if args.json {
-        output::json(&serde_json::json!({ "healthy": healthy, "findings": findings }))?;
+        output::json(&diagnosis)?;
     } else {
-        findings.iter().try_for_each(show)?;
+        diagnosis.findings.iter().try_for_each(show)?;
     }
-    Ok(if healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if diagnosis.healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn show(finding: &Finding) -> Result<()> {
-    let mark = finding.problem.map(|_| "PROBLEM").or(finding.warning.as_ref().map(|_| "warning")).unwrap_or("ok");
+fn show(finding: &splitmesh_api::Finding) -> Result<()> {
+    let mark = finding.problem.as_ref().map(|_| "PROBLEM").or(finding.warning.as_ref().map(|_| "warning"));
     let detail: Vec<_> = finding.detail.lines().map(plain).collect();
-    say!("{mark:8}{:9}{}", finding.check, detail.join(&format!("\n{:17}", "")));
+    say!("{:8}{:9}{}", mark.unwrap_or("ok"), plain(&finding.check), detail.join(&format!("\n{:17}", "")));
     if let Some(advice) = &finding.advice {
-        say!("{:17}{advice}", "");
+        say!("{:17}{}", "", plain(advice));
     }
     Ok(())
+}
+
+fn examine_here(folder: &Folder) -> Diagnosis {
+    let _progress = output::spinner("examining the node, and trying its relays");
+    finding::diagnosis(examine(folder).unwrap_or_else(|error| {
+        vec![Finding::bad("folder", "bad_folder", format!("{error:#}"), "Check --dir, and run as the node's own user.")]
+    }))
 }
 
 fn examine(folder: &Folder) -> Result<Vec<Finding>> {
@@ -106,31 +115,44 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     ];
     findings.extend(survey.iter().flat_map(|survey| members::examine(folder, survey)));
     findings.extend(machine::tls(folder, &settings, status));
-    findings.extend(roster::returns(&roster));
-    findings.extend(roster::names(&roster));
-    findings.extend(roster::signers(&roster));
-    findings.extend(roster::spread(&roster, status.map(|status| &status.office)));
-    findings.push(roster::anchor(&roster, status.map(|status| &status.office)));
+    findings.extend(examine_roster(&roster, status));
     if let Some(status) = status {
-        findings.extend(roster::margin(&status.office.margin));
-        findings.extend(office::twin(status));
-        findings.extend(office::outbox(status));
-        // Why the office cannot send matters only if nothing above explains it.
-        if findings.iter().all(|finding| finding.problem.is_none()) {
-            findings.push(office::sending(status, &roster, settings.links));
-        }
-        findings.extend(office::jammers(status, &roster));
-        findings.extend(office::mailbox(status));
-        findings.extend(office::roster_saved(status));
-        findings.extend(office::budget(status));
+        add_own_word(&mut findings, status, &roster, &settings);
         if status.group.as_ref().is_none_or(|group| group.why_not().is_none()) {
             let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
-            findings.extend(office::held_mail(&waiting.messages));
+            let held = waiting.messages.iter().filter_map(|it| Some((&*it.to, it.reason.as_deref()?)));
+            findings.extend(office::held_mail(&Vec::from_iter(held)));
             findings.extend(readers::examine(&client)?);
         }
         findings.extend(office::warnings(status));
     }
     Ok(findings)
+}
+
+fn examine_roster(roster: &Roster, status: Option<&Status>) -> impl Iterator<Item = Finding> {
+    let office = status.map(|status| &status.office);
+    let findings = [
+        roster::returns(roster),
+        roster::names(roster),
+        roster::signers(roster),
+        roster::spread(roster, office),
+        Some(roster::anchor(roster, office)),
+    ];
+    findings.into_iter().flatten()
+}
+
+fn add_own_word(findings: &mut Vec<Finding>, status: &Status, roster: &Roster, settings: &OfficeSettings) {
+    findings.extend(roster::margin(&status.office.margin));
+    findings.extend(office::twin(status));
+    findings.extend(office::outbox(status));
+    // Why the office cannot send matters only if nothing above explains it.
+    if findings.iter().all(|finding| finding.problem.is_none()) {
+        findings.push(office::sending(status, roster, settings.links));
+    }
+    findings.extend(office::jammers(status, roster));
+    findings.extend(office::mailbox(status));
+    findings.extend(office::roster_saved(status));
+    findings.extend(office::budget(status));
 }
 
 fn examine_relay(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {

@@ -4,9 +4,9 @@ use crate::client::{self, Client, OfficeDir};
 use crate::describe;
 use crate::manage::member::{Credentials, Survey};
 use crate::output::{self, count, plain, say};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_api::{Message, State, Status};
+use splitmesh_api::{Message, RemoteMessage, RemoteStatus, State, Status};
 use splitmesh_node::folder::Folder;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -25,6 +25,9 @@ pub struct Args {
     /// With --state, only those on this channel
     #[arg(long, value_name = "NAME", requires = "state")]
     channel: Option<String>,
+    /// Ask that office instead, if this one is an observer
+    #[arg(long, value_name = "OFFICE", conflicts_with = "state")]
+    at: Option<String>,
     /// Print JSON: one object, or with --state one a line
     #[arg(long)]
     json: bool,
@@ -40,6 +43,8 @@ pub fn verdict(status: &Status) -> String {
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
     match (&args.id, &args.state) {
+        (Some(id), _) if let Some(office) = &args.at => show_message_at(&client, office, id, args.json)?,
+        (None, _) if let Some(office) = &args.at => show_office_at(&client, office, args.json)?,
         (Some(id), _) if client::is_bulletin(id) && args.json => output::json(&client.bulletin(id)?)?,
         (Some(id), _) if client::is_bulletin(id) => say!("{}", describe::bulletin(&client.bulletin(id)?)),
         (Some(id), _) if args.json => output::json(&client.message(id, Duration::ZERO)?)?,
@@ -48,6 +53,43 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (None, None) => show_office_and_members(&client, &args)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn show_office_at(client: &Client, office: &str, as_json: bool) -> Result<()> {
+    let answer: RemoteStatus = client.get("fleet/status", &[("at", office)])?;
+    if as_json {
+        return output::json(&answer);
+    }
+    show_office(&answer.status)?;
+    if let Some(group) = &answer.status.group {
+        let serving = group.members.iter().filter(|member| member.serving).count();
+        say!(
+            "{serving} of {} serving; {} more can fail.",
+            count(group.members.len(), "member"),
+            group.failures_to_spare
+        );
+    }
+    for waiting in &answer.waiting {
+        say!("held up: {}", describe::waiting(waiting));
+    }
+    Ok(())
+}
+
+fn show_message_at(client: &Client, office: &str, id: &str, as_json: bool) -> Result<()> {
+    ensure!(!client::is_bulletin(id), "--at takes one message's id, and not a bulletin's");
+    let message: RemoteMessage = client.get(&client::path_of("fleet/messages", id)?, &[("at", office)])?;
+    if as_json {
+        return output::json(&message);
+    }
+    say!("{}", describe::remote_message(&message));
+    show_arrived(message.bytes_arrived, message.bytes)
+}
+
+fn show_arrived(arrived: Option<u32>, bytes: u32) -> Result<()> {
+    if let Some(arrived) = arrived {
+        say!("{} of its {} have arrived.", HumanBytes(arrived.into()), HumanBytes(bytes.into()));
+    }
+    Ok(())
 }
 
 /// The members are asked directly, since one that has yet to serve has no API.
@@ -75,9 +117,7 @@ fn show_office_and_members(client: &Client, args: &Args) -> Result<()> {
 
 fn show_message(message: &Message) -> Result<()> {
     say!("{}", describe::message(message));
-    if let Some(arrived) = message.bytes_arrived {
-        say!("{} of its {} have arrived.", HumanBytes(arrived.into()), HumanBytes(message.bytes.into()));
-    }
+    show_arrived(message.bytes_arrived, message.bytes)?;
     match &message.exposure {
         Some(exposure) => say!("{}", describe::picture(exposure)),
         None if message.state == State::Held || message.after_ms.keyed.is_some() => {

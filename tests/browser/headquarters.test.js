@@ -72,11 +72,11 @@ test("the fleet shows only at an observer and to a token that may see it, with t
 
   const tab = await open(hq);
   tab.proxy.treat(/\/v1\/fleet/, (json) => {
-    const { offices } = JSON.parse(json);
+    const { offices, relays, day } = JSON.parse(json);
     offices[4].trouble = "silent";
     offices[7].trouble = "disk_full";
     const more = Array.from({ length: 2990 }, (_, n) => ({ ...offices[1], name: `camp-${n}` }));
-    return JSON.stringify({ offices: [...offices, ...more] });
+    return JSON.stringify({ offices: [...offices, ...more], relays, day });
   });
   await tab.folder("fleet");
   await tab.sees("2,998 of 3,000 offices");
@@ -87,6 +87,37 @@ test("the fleet shows only at an observer and to a token that may see it, with t
   await tab.inspect("fleet-phone");
   await tab.page.getByRole("searchbox").fill("camp 2989");
   assert.equal(await rows.count(), 1);
+});
+
+test("the fleet shows what is held up and which relays are down, and plots a day with its gap", async () => {
+  const tab = await open(network.office(1));
+  tab.proxy.treat(/\/v1\/fleet/, (json) => {
+    const { offices, relays, day } = JSON.parse(json);
+    offices[2].waiting = [{ to: "office-9", reason: "recipient_unreachable", messages: 3, waited_s: 840 }];
+    relays[0].is_down = true;
+    const steps = Array.from({ length: 289 }, (_, step) => step).filter((step) => step < 60 || step > 80);
+    const samples = steps.map((step) => ({
+      at: day.at(-1).at - 300 * (288 - step),
+      wait_ms: { p50: 150 + (step % 7) * 10, p99: step > 180 && step < 200 ? 90_000 : 1200 + (step % 9) * 90 },
+      waiting_messages: step > 170 && step < 190 ? 40 * (step - 170) : 3,
+      offices_in_trouble: step > 170 && step < 190 ? 4 : 0,
+      relays_down: step > 170 && step < 185 ? 12 : 1,
+    }));
+    return JSON.stringify({ offices, relays, day: samples });
+  });
+  await tab.folder("fleet");
+  await tab.sees("9 of 10 offices");
+  await tab.sees(/office-3.*Mail held up.*office-9 3 · 14 min.* · not online/s, tab.page.locator("tbody"));
+  await tab.sees(/Relays out of reach: \S+ \(.+\)/);
+  await tab.sees(/p50 160 ms\s+p99 1.2 sec/);
+  const lines = await tab.page.locator(".plot path:not(.grid)").evaluateAll((all) => all.map((it) => it.outerHTML));
+  assert.deepEqual(
+    lines.map((line) => [line.match(/M\d/g)?.length, line.match(/L\d/g)?.length]),
+    Array(5).fill([2, 266]),
+  );
+  await tab.inspect("fleet-day");
+  await tab.page.setViewportSize({ width: 360, height: 720 });
+  await tab.inspect("fleet-day-phone");
 });
 
 test("a bulletin can go to the offices of a group, though sites of one office are named like it", async () => {

@@ -29,6 +29,7 @@ impl Code {
             | Self::IdempotencyConflict
             | Self::DraftConflict
             | Self::TooLate
+            | Self::OfficeTooOld
             | Self::WrongOffset => StatusCode::CONFLICT,
             Self::UnsupportedVersion => StatusCode::PRECONDITION_FAILED,
             Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
@@ -37,6 +38,7 @@ impl Code {
             Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Self::Busy | Self::StandingDown | Self::OutcomeUnknown | Self::DiskError => StatusCode::SERVICE_UNAVAILABLE,
+            Self::NoAnswer => StatusCode::GATEWAY_TIMEOUT,
             Self::OutboxFull | Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
         }
     }

@@ -6,6 +6,7 @@
 //! | `access` | Tokens, and what each may do |
 //! | `outbox`, `inbox` | Sending mail, and reading it |
 //! | `monitoring`, `admin` | How the office and the fleet are doing; the roster, backups and audits |
+//! | `support` | An observer's questions to other offices, and their answers |
 //! | `page`, `mail` | The staff page's files, and the office's side of it |
 //! | `porch` | The page of an office that has yet to join, or to be unlocked |
 //! | `members` | Several processes that answer as one office |
@@ -27,6 +28,7 @@ pub mod porch;
 mod routes;
 mod server;
 mod state;
+mod support;
 mod types;
 
 pub use access::proof;
@@ -40,4 +42,6 @@ pub use server::Server;
 pub use server::tls::{Certificate, Expiry};
 pub use splitmesh_store::{Replay, Spool};
 use state::{Api, App};
+pub use support::answering::{Doctor, Examination};
+pub use support::talk::{Answer, Question, read_reply, read_request};
 pub use types::*;

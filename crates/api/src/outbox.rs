@@ -11,7 +11,7 @@ pub mod bundles;
 pub(crate) mod excess;
 mod exposure;
 pub mod messages;
-mod old_files;
+pub mod old_files;
 pub mod room;
 pub mod salts;
 pub mod send;

@@ -38,6 +38,7 @@ const FILES: &[File] = &[
     asset!("main.js", SCRIPT),
     asset!("notices.js", SCRIPT),
     asset!("picture.js", SCRIPT),
+    asset!("plot.js", SCRIPT),
     asset!("reader.js", SCRIPT),
     asset!("recipients.js", SCRIPT),
     asset!("route.js", SCRIPT),

@@ -9,6 +9,7 @@ use crate::inbox::{self, bodies, claim, parts, turn};
 use crate::members::{founding, peers};
 use crate::monitoring::{fleet, healthz, status};
 use crate::outbox::{bulletins, messages, send, tus};
+use crate::support::asking;
 use crate::types::{Code, Right};
 use crate::{Api, mail};
 use axum::Router;
@@ -52,6 +53,9 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/audit", get(audit::export))
         .route("/v1/audit/coverage", bare(get(audit::coverage)))
         .route("/v1/audit/received", bare(get(audit::received)))
+        .route("/v1/fleet/status", get(asking::status))
+        .route("/v1/fleet/doctor", get(asking::doctor))
+        .route("/v1/fleet/messages/{id}", get(asking::message))
         .route("/v1/backup", bare(get(backup::stream)));
     let directory = Router::new().route("/v1/offices", bare(get(roster::offices)));
 
@@ -80,7 +84,7 @@ pub fn router(api: Arc<Api>) -> Router {
 
 async fn metrics(api: State<Arc<Api>>) -> Result<impl IntoResponse> {
     let mut metrics = status::metrics(&api).await?;
-    fleet::add_metrics(&api, &mut metrics).await?;
+    fleet::metrics::add(&api, &mut metrics).await?;
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.finish()))
 }
 

@@ -8,11 +8,12 @@ use crate::access::tokens::{Tokens, manage};
 use crate::http::budget::Budget;
 use crate::inbox::claim::Index;
 use crate::inbox::parts::Listener;
-use crate::monitoring::health;
+use crate::monitoring::{fleet, health, waits};
 use crate::office::Office;
 use crate::outbox::{bundles, room};
 use crate::routes::router;
 use crate::state::Api;
+use crate::support::answering::{self, Doctor};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
 use splitmesh_node::folder::Folder;
@@ -49,6 +50,7 @@ impl Server {
         traffic: Arc<Traffic>,
         folder: &Folder,
         settings: &OfficeSettings,
+        doctor: Option<Doctor>,
     ) -> Result<Self> {
         let certificate = Certificate::load(folder, settings)?.map(Arc::new);
         let tls = certificate.clone().map(Certificate::acceptor).transpose()?;
@@ -73,6 +75,9 @@ impl Server {
             run: getrandom::u32().map_err(anyhow::Error::msg)?,
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
+            recent_waits: Default::default(),
+            settings: settings.clone(),
+            doctor,
             listener: address.map(|address| Listener { address, has_tls: tls.is_some() }),
             certificate: certificate.clone(),
             turns: Default::default(),
@@ -83,6 +88,9 @@ impl Server {
         runtime.spawn(OptionFuture::from(certificate.map(Certificate::warn_before_expiry)));
         runtime.spawn(health::keep(api.clone()));
         runtime.spawn(health::report(api.clone()));
+        runtime.spawn(waits::keep_recent(api.clone()));
+        runtime.spawn(fleet::day::keep(api.clone()));
+        runtime.spawn(answering::serve(api.clone()));
         runtime.spawn(room::watch(api.clone()));
         runtime.spawn(crate::outbox::excess::watch(api.clone()));
         runtime.spawn(crate::inbox::old_pieces::join(api.clone()));

@@ -15,6 +15,9 @@ use tokio::sync::{Mutex, Semaphore};
 pub struct Api {
     pub office: Office,
     pub folder: splitmesh_node::folder::Folder,
+    /// As they were at the start.
+    pub settings: splitmesh_node::settings::OfficeSettings,
+    pub doctor: Option<crate::Doctor>,
     pub traffic: Arc<Traffic>,
     pub busy: splitmesh_node::metrics::BusyMeter,
     pub tokens: Arc<Tokens>,
@@ -34,6 +37,7 @@ pub struct Api {
     pub clock: splitmesh_store::Clock,
     /// The fleet's reports as the store has them, once they have been read.
     pub saved_reports: Mutex<Option<Reports>>,
+    pub recent_waits: crate::monitoring::waits::Recent,
     /// Held for each page of a search of the sent mail, which takes a thread and a connection to the store.
     pub searching: Arc<Mutex<()>>,
     /// One at a time, since each takes a thread and keeps settled messages from being erased.

@@ -1,6 +1,9 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
+mod fleet;
+
 use crate::members::group::{GroupStatus, Phase, Role};
+pub use fleet::*;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
@@ -426,63 +429,6 @@ pub struct WarningCount {
     pub count: u64,
 }
 
-/// The answer to `GET /v1/fleet`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Fleet {
-    pub offices: Vec<FleetOffice>,
-    #[serde(default)]
-    pub relays: Vec<FleetRelay>,
-}
-
-/// What the offices have lately held against a relay.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FleetRelay {
-    pub name: String,
-    pub key: String,
-    pub operator: String,
-    pub version: Option<String>,
-    pub missing: u32,
-    pub late: u32,
-    pub bad: u32,
-    pub witnesses: usize,
-    pub suspect: bool,
-    pub banned: bool,
-}
-
-/// An office as it last reported itself. All after `revoked` is null if it never has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FleetOffice {
-    pub name: String,
-    pub site: String,
-    pub revoked: bool,
-    pub last_contact: Option<String>,
-    pub version: Option<String>,
-    pub undelivered: Option<u64>,
-    pub oldest_waiting_s: Option<u32>,
-    pub uncollected: Option<u64>,
-    pub safe_plan: Option<bool>,
-    pub disk_free_bytes: Option<u64>,
-    pub disk_full: Option<bool>,
-    pub disk_failing: Option<bool>,
-    pub budget_spent: Option<bool>,
-    pub operators_to_spare: Option<u16>,
-    /// Since its last report, by the relays' clocks.
-    pub silent_s: Option<u64>,
-    pub trouble: Option<Trouble>,
-}
-
-/// The worst that is known of an office.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Trouble {
-    NeverHeard,
-    Silent,
-    DiskFull,
-    DiskFailing,
-    NoSafePlan,
-    BudgetSpent,
-}
-
 /// What a token may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -549,6 +495,8 @@ pub enum Code {
     DiskError,
     OutboxFull,
     DiskFull,
+    NoAnswer,
+    OfficeTooOld,
 }
 
 /// Gives enums the spelling that they have in JSON.
@@ -561,7 +509,7 @@ macro_rules! display_as_in_json {
         }
     )*};
 }
-display_as_in_json!(State, Right, Phase, Role);
+display_as_in_json!(State, Right, Phase, Role, Code);
 
 /// Reads an enum by the spelling that it has in JSON.
 pub fn parse_name<T: serde::de::DeserializeOwned>(name: &str) -> Result<T, serde::de::value::Error> {

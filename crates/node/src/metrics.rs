@@ -39,7 +39,17 @@ impl Metrics {
         label: &'static str,
         samples: impl IntoIterator<Item = (impl Display, impl Number)>,
     ) -> &mut Self {
-        self.register(name, help, Labelled::new(MetricType::Gauge, label, samples, ConstGauge::new))
+        self.gauges_by(name, help, [label], samples.into_iter().map(|(text, value)| ([text], value)))
+    }
+
+    pub fn gauges_by<const LABELS: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        labels: [&'static str; LABELS],
+        samples: impl IntoIterator<Item = ([impl Display; LABELS], impl Number)>,
+    ) -> &mut Self {
+        self.register(name, help, Labelled::new(MetricType::Gauge, labels, samples, ConstGauge::new))
     }
 
     pub fn counters(
@@ -49,7 +59,8 @@ impl Metrics {
         label: &'static str,
         samples: impl IntoIterator<Item = (impl Display, impl Number)>,
     ) -> &mut Self {
-        self.register(name, help, Labelled::new(MetricType::Counter, label, samples, ConstCounter::new))
+        let samples = samples.into_iter().map(|(text, value)| ([text], value));
+        self.register(name, help, Labelled::new(MetricType::Counter, [label], samples, ConstCounter::new))
     }
 
     pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> &mut Self {
@@ -69,26 +80,28 @@ impl Metrics {
     }
 }
 
-/// Samples that differ in one label, in the order given.
+/// Samples that differ in their labels, in the order given.
 #[derive(Debug)]
-struct Labelled<M> {
+struct Labelled<M, const LABELS: usize> {
     kind: MetricType,
-    samples: Vec<([(&'static str, String); 1], M)>,
+    samples: Vec<([(&'static str, String); LABELS], M)>,
 }
 
-impl<M> Labelled<M> {
+impl<M, const LABELS: usize> Labelled<M, LABELS> {
     fn new<N>(
         kind: MetricType,
-        label: &'static str,
-        samples: impl IntoIterator<Item = (impl Display, N)>,
+        labels: [&'static str; LABELS],
+        samples: impl IntoIterator<Item = ([impl Display; LABELS], N)>,
         metric: fn(N) -> M,
     ) -> Self {
-        let samples = samples.into_iter().map(|(text, value)| ([(label, text.to_string())], metric(value)));
+        let samples = samples
+            .into_iter()
+            .map(|(texts, value)| (std::array::from_fn(|at| (labels[at], texts[at].to_string())), metric(value)));
         Self { kind, samples: samples.collect() }
     }
 }
 
-impl<M: EncodeMetric> EncodeMetric for Labelled<M> {
+impl<M: EncodeMetric, const LABELS: usize> EncodeMetric for Labelled<M, LABELS> {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         self.samples.iter().try_for_each(|(labels, metric)| metric.encode(encoder.encode_family(labels)?))
     }

@@ -136,6 +136,8 @@ mod tests {
             disk_failing: false,
             budget_spent: Some(false),
             operators_to_spare: Some(4),
+            waits: None,
+            backlogs: None,
             reporter: None,
         }
     }

@@ -3,6 +3,7 @@
 //! Time and frames go in, and actions are polled out. Real nodes and the simulator drive the same code.
 
 mod conversation;
+mod dispatches;
 mod driver;
 mod fair_queue;
 mod guards;
@@ -26,6 +27,7 @@ mod tuning;
 mod warning;
 pub mod wire;
 
+pub use dispatches::{Dispatch, Unsent};
 pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream, StreamKey};
 pub use jamming::{RelayVerdict, verdicts};

@@ -1,8 +1,8 @@
 //! What a link driver sees of an office or a relay.
 
-use crate::Time;
 use crate::warning::Warning;
 use crate::wire::{CheckedFrame, OutgoingFrame};
+use crate::{Dispatch, Time};
 use splitmesh_roster::{PublicKey, Update};
 
 pub const MAX_FRAME: usize = 65_535;
@@ -109,6 +109,8 @@ pub enum Notice {
     /// Append it to the roster file.
     RosterUpdated(Update),
     Warning(Warning),
+    /// An observer's request, or the reply to one of this office's.
+    Dispatch(Dispatch),
 }
 
 #[derive(Debug, thiserror::Error)]

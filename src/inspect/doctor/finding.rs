@@ -1,8 +1,8 @@
 //! The outcome of one check.
 
-use serde::Serialize;
+use splitmesh_api::Diagnosis;
 
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub struct Finding {
     pub check: &'static str,
     /// A stable name for scripts, if something is wrong.
@@ -30,4 +30,12 @@ impl Finding {
     pub fn warning(check: &'static str, warning: &str, detail: impl Into<String>, advice: impl Into<String>) -> Self {
         Self { warning: Some(warning.into()), advice: Some(advice.into()), ..Self::good(check, detail) }
     }
+}
+
+pub fn diagnosis(findings: Vec<Finding>) -> Diagnosis {
+    let healthy = findings.iter().all(|finding| finding.problem.is_none());
+    let findings = findings.into_iter().map(|Finding { check, problem, warning, detail, advice }| {
+        splitmesh_api::Finding { check: check.into(), problem: problem.map(str::to_owned), warning, detail, advice }
+    });
+    Diagnosis { healthy, findings: findings.collect() }
 }

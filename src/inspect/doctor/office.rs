@@ -3,7 +3,7 @@
 use super::Finding;
 use crate::describe;
 use crate::output::{count, some_of};
-use splitmesh_api::{Message, Status, WarningCount};
+use splitmesh_api::{Status, WarningCount};
 use splitmesh_roster::Roster;
 use std::collections::BTreeSet;
 
@@ -72,8 +72,8 @@ pub fn mailbox(status: &Status) -> Option<Finding> {
     })
 }
 
-/// Names the recipients whose mail waits for a cause that time alone may not cure.
-pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
+/// Names the recipients whose mail waits for a cause that time alone may not cure. Each is given with that reason.
+pub fn held_mail(waiting: &[(&str, &str)]) -> Vec<Finding> {
     let causes = [
         ("other_version", "cannot be reached under this version", "Upgrade this office, or have the relays upgraded."),
         (
@@ -98,8 +98,8 @@ pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
         ),
     ];
     let finding = |(reason, seen, advice): (&str, &str, &str)| {
-        let held = waiting.iter().filter(|message| message.reason.as_deref() == Some(reason));
-        let recipients = Vec::from_iter(held.map(|message| message.to.clone()).collect::<BTreeSet<_>>());
+        let held = waiting.iter().filter(|(_, own_reason)| *own_reason == reason);
+        let recipients = Vec::from_iter(held.map(|(to, _)| to.to_string()).collect::<BTreeSet<_>>());
         let detail = format!("mail waits for a recipient that {seen}: {}", some_of(&recipients));
         (!recipients.is_empty()).then(|| Finding::warning("mail", reason, detail, advice))
     };
@@ -144,17 +144,12 @@ fn advice_on(kind: &str) -> &'static str {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use serde_json::json;
 
     #[test]
     fn recipients_of_held_mail_are_named_once_under_their_own_cause() {
         let waiting =
             [("Goma", "stalled"), ("Juba", "recipient_full"), ("Goma", "stalled"), ("Wau", "recipient_unreachable")];
-        let message = |(to, reason)| {
-            json!({ "id": "1", "to": to, "state": "waiting", "reason": reason, "bytes": 1, "accepted_at": 0, "cursor": "1",
-                    "channel": "default", "priority": "normal" })
-        };
-        let findings = held_mail(&waiting.map(|each| serde_json::from_value(message(each)).unwrap()));
+        let findings = held_mail(&waiting);
         let named: Vec<_> = findings
             .iter()
             .map(|it| (it.warning.as_deref().unwrap(), it.detail.rsplit(": ").next().unwrap()))

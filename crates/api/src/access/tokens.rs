@@ -318,7 +318,7 @@ impl Tokens {
         Ok(documents.into_iter().filter_map(|document| self.named(&document[DOCUMENT_PREFIX.len()..]).transpose()))
     }
 
-    fn list(&self) -> Result<Vec<NamedToken>> {
+    pub(crate) fn list(&self) -> Result<Vec<NamedToken>> {
         self.all()?.map(|token| token.map(NamedToken::of)).collect()
     }
 

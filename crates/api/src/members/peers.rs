@@ -4,6 +4,7 @@ use crate::admin::roster::fellows::{self, Holding};
 use crate::error::{Error, Result};
 use crate::inbox::parts::Listener;
 use crate::state::Reports;
+use crate::support::exchange::{self, Tried, Try};
 use crate::{Api, App};
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_node::runtime::{Failure, Peers};
 use splitmesh_protocol::store::Reason;
-use splitmesh_protocol::wire::RelayFinding;
+use splitmesh_protocol::wire::{Backlog, RelayFinding};
 use splitmesh_protocol::{Activity, MessageId, Office};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
@@ -49,6 +50,8 @@ enum Question {
     RosterUpdates(Holding),
     FetchRoster,
     RelayFindings,
+    Backlogs,
+    Exchange(Try),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -184,6 +187,18 @@ pub async fn relay_findings(api: &Api) -> Vec<Vec<(OfficeId, Vec<RelayFinding>)>
     ask_all(api, &Question::RelayFindings).await
 }
 
+pub async fn backlogs(api: &Api) -> Vec<Vec<Backlog>> {
+    ask_all(api, &Question::Backlogs).await
+}
+
+/// At the member to which relays bring that office's reply.
+pub async fn exchange(api: &Api, attempt: Try) -> Tried {
+    match api.office.peers.as_ref().zip(owner_of(api, attempt.office).filter(|owner| *owner != own_id(api))) {
+        Some((peers, owner)) => ask(peers, owner, Question::Exchange(attempt)).await.unwrap_or(Ok(None)),
+        None => exchange::try_here(api, attempt).await,
+    }
+}
+
 fn own_activities(office: &Office, ids: &[(MessageId, Priority)]) -> Vec<Activity> {
     ids.iter().map(|&(id, priority)| office.activity(id, priority)).collect()
 }
@@ -269,6 +284,8 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
         Question::RelayFindings => {
             postcard::to_stdvec(&office.ask(|office, _, now| office.relay_findings(now)).await.ok()?)
         }
+        Question::Backlogs => postcard::to_stdvec(&office.ask(|office, _, now| office.backlogs(now)).await.ok()?),
+        Question::Exchange(attempt) => postcard::to_stdvec(&exchange::try_here(api, attempt).await),
         Question::Reports => {
             let reports = office.ask(|office, _, _| office.health_reports().clone()).await.ok()?;
             postcard::to_stdvec(&serde_json::to_string(&reports).ok()?)

@@ -1,42 +1,50 @@
-//! Every office's last report, at an observer: as JSON and for Prometheus.
+//! Every office's last report, at an observer. `relays` adds the relays, `day` the past, and `metrics` words it for Prometheus.
 
+pub mod day;
+pub mod metrics;
 mod relays;
 
-use super::health;
+use super::{health, waits};
 use crate::error::{Error, Result};
 use crate::inbox::rfc3339;
 use crate::state::Reports;
 use crate::types::{Code, Fleet, FleetOffice, Trouble};
 use crate::{Api, App};
 use axum::Json;
-use splitmesh_node::metrics::Metrics;
-use splitmesh_protocol::wire::Health;
+use splitmesh_protocol::wire::{Health, Waits};
 use std::time::SystemTime;
 
 /// Three reports in a row have not come.
 const SILENT_AFTER_S: u64 = 50 * 60;
 
-/// `None` unless this office is an observer.
-async fn reports(api: &Api) -> Result<Option<Reports>> {
-    if !api.office.roster().observers().any(|id| id == api.office.id) {
-        return Ok(None);
-    }
-    let (mut reports, roster) = (health::saved(api).await?, api.office.roster());
-    reports.retain(|id, health| roster.office(*id).is_some_and(|office| health.is_of(office)));
-    Ok(Some(reports))
+pub fn is_observer(api: &Api) -> bool {
+    api.office.roster().observers().any(|id| id == api.office.id)
+}
+
+pub fn require_observer(api: &Api) -> Result<()> {
+    let why = "only an observer sees the fleet: the delegate names one with `splitmesh delegate observer`";
+    is_observer(api).then_some(()).ok_or_else(|| Error::new(Code::Forbidden, why))
+}
+
+/// Each under its office's present key, and the Unix time by the clock that dates them.
+pub async fn reports(api: &Api) -> Result<(Reports, u64)> {
+    let mut reports = health::saved(api).await?;
+    reports.retain(|id, health| api.office.roster().office(*id).is_some_and(|office| health.is_of(office)));
+    let network_time = api.office.ask(|office, _, now| office.report_clock(now)).await?;
+    Ok((reports, network_time.or(SystemTime::UNIX_EPOCH.elapsed().ok()).unwrap_or_default().as_secs()))
 }
 
 pub async fn json(api: App) -> Result<Json<Fleet>> {
-    let not_named = || {
-        Error::new(
-            Code::Forbidden,
-            "only an observer sees the fleet: the delegate names one with `splitmesh delegate observer`",
-        )
-    };
-    let reports = reports(&api).await?.ok_or_else(not_named)?;
-    let network_time = api.office.ask(|office, _, now| office.report_clock(now)).await?;
-    let now_s = network_time.or(SystemTime::UNIX_EPOCH.elapsed().ok()).unwrap_or_default().as_secs();
-    let (relays, roster) = (relays::list(&api).await?, api.office.roster());
+    require_observer(&api)?;
+    let (reports, now_s) = reports(&api).await?;
+    let mut fleet = view(&api, &reports, now_s).await?;
+    fleet.day = day::up_to(&api, day::sample(&fleet, now_s));
+    Ok(Json(fleet))
+}
+
+/// All but the day.
+async fn view(api: &Api, reports: &Reports, now_s: u64) -> Result<Fleet> {
+    let (relays, roster) = (relays::list(api).await?, api.office.roster());
     let offices = roster.offices().map(|(id, office)| {
         let health = reports.get(&id);
         FleetOffice {
@@ -54,11 +62,23 @@ pub async fn json(api: App) -> Result<Json<Fleet>> {
             disk_failing: health.map(|health| health.disk_failing),
             budget_spent: health.and_then(|health| health.budget_spent),
             operators_to_spare: health.and_then(|health| health.operators_to_spare),
+            wait_ms: health.and_then(|health| waits::percentiles(health.waits.as_ref()?)),
+            waiting: waits::named(&roster, health.and_then(|health| health.backlogs.as_deref()).unwrap_or_default()),
             silent_s: health.map(|health| now_s.saturating_sub(health.sent_at)),
             trouble: trouble(health, now_s).filter(|_| !office.revoked),
         }
     });
-    Ok(Json(Fleet { offices: offices.collect(), relays }))
+    let offices = Vec::from_iter(offices);
+    let current = roster.offices().zip(&offices).filter(|(_, office)| office.is_current());
+    let merged = Waits::merged(current.filter_map(|((id, _), _)| reports.get(&id)?.waits.as_ref()));
+    Ok(Fleet { offices, relays, wait_ms: waits::percentiles(&merged), day: Vec::new() })
+}
+
+impl FleetOffice {
+    /// Whether its report still counts in the fleet's sums.
+    pub fn is_current(&self) -> bool {
+        !self.revoked && !matches!(self.trouble, Some(Trouble::NeverHeard | Trouble::Silent))
+    }
 }
 
 fn trouble(health: Option<&Health>, now_s: u64) -> Option<Trouble> {
@@ -71,45 +91,6 @@ fn trouble(health: Option<&Health>, now_s: u64) -> Option<Trouble> {
         (health.budget_spent == Some(true), Trouble::BudgetSpent),
     ];
     signs.into_iter().find_map(|(is_so, trouble)| is_so.then_some(trouble))
-}
-
-pub async fn add_metrics(api: &Api, metrics: &mut Metrics) -> Result<()> {
-    let Some(reports) = reports(api).await? else { return Ok(()) };
-    let suspects = relays::list(api).await?.into_iter().filter(|relay| relay.suspect && !relay.banned);
-    let roster = api.office.roster();
-    let offices =
-        || roster.offices().filter(|(_, office)| !office.revoked).map(|(id, office)| (&office.name, reports.get(&id)));
-    let contacts = offices().map(|(name, health)| (name, health.map_or(0, |health| health.sent_at)));
-    metrics.gauges(
-        "splitmesh_fleet_last_contact_seconds",
-        "Unix time of each office's last report, or 0.",
-        "office",
-        contacts,
-    );
-    let mut add = |name: &str, help, value: fn(&Health) -> u64| {
-        let samples = offices().filter_map(|(name, health)| Some((name, value(health?))));
-        metrics.gauges(&format!("splitmesh_fleet_{name}"), help, "office", samples);
-    };
-    add("undelivered_messages", "Its messages that were neither delivered nor failed.", |health| health.undelivered);
-    add("oldest_waiting_seconds", "The longest wait among them.", |health| health.oldest_waiting_s.into());
-    add("inbox_messages", "Its messages that were not collected.", |health| health.uncollected);
-    add("safe_plan", "1 if it had a safe plan.", |health| health.safe_plan.into());
-    add("operators_to_spare", "How many more operators could fail before its mail stopped.", |health| {
-        health.operators_to_spare.unwrap_or(0).into()
-    });
-    add("disk_free_bytes", "Free space on its disk.", |health| health.disk_free_bytes);
-    add("disk_full", "1 if it refused new messages for lack of disk.", |health| health.disk_full.into());
-    add("disk_failing", "1 if its writes were failing.", |health| health.disk_failing.into());
-    add("budget_spent", "1 if its monthly budget was spent.", |health| (health.budget_spent == Some(true)).into());
-    let mut versions = std::collections::BTreeMap::<&str, u64>::new();
-    offices().filter_map(|(_, health)| health).for_each(|health| *versions.entry(&health.version).or_default() += 1);
-    metrics.gauges("splitmesh_fleet_offices", "Offices by the version that they last reported.", "version", versions);
-    metrics.gauge(
-        "splitmesh_fleet_suspect_relays",
-        "Relays that are found to jam, and not banned.",
-        suspects.count() as u64,
-    );
-    Ok(())
 }
 
 #[cfg(test)]

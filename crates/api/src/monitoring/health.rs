@@ -1,12 +1,13 @@
 //! Reports this office's health to the fleet's observers and, at an observer, keeps the reports across restarts.
 
-use super::status;
+use super::{status, waits};
 use crate::Api;
 use crate::error::Result;
 use crate::state::Reports;
 use crate::types::Status;
-use splitmesh_protocol::wire::Health;
+use splitmesh_protocol::wire::{Backlog, Health};
 use splitmesh_roster::{OfficeId, Roster};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +18,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(15 * 60);
 const LOOK_FOR_CHANGE: Duration = Duration::from_secs(15);
 /// An office that has not made its links in this time reports as it is.
 const LINKING: Duration = Duration::from_secs(15);
+/// A change in what is held up is told no sooner than this after a report, for each observer that must be told.
+const LEAST_PAUSE_FOR_MAIL: Duration = Duration::from_secs(30);
 const SAVE_PERIOD: Duration = Duration::from_secs(60);
 const DOCUMENT: &str = "fleet";
 
@@ -24,6 +27,7 @@ pub async fn report(api: Arc<Api>) {
     let mut roster = api.office.signals.roster.subscribe();
     let (mut told, mut pause, mut due) = (None, FIRST_PAUSE, Instant::now());
     let mut linking_since = None;
+    let (mut told_of_mail, mut told_at) = (BTreeSet::new(), Instant::now());
     while let Ok(observers) =
         roster.wait_for(|roster| !observers_in(roster).is_empty()).await.map(|roster| observers_in(&roster))
     {
@@ -35,7 +39,9 @@ pub async fn report(api: Arc<Api>) {
             // An office that is still making its first links would report a fault that it does not have.
             Ok(_) if linking_since.is_some_and(|since: Instant| since.elapsed() < LINKING) => wait = FIRST_PAUSE / 4,
             Ok(status) => {
-                let health = health_of(&status);
+                let backlogs = Backlog::summary(waits::backlogs(&api).await.unwrap_or_default());
+                let held_up = BTreeSet::from_iter(backlogs.iter().map(|backlog| (backlog.to, backlog.reason())));
+                let health = health_of(&api, &status, backlogs);
                 let signals = Some((
                     observers.clone(),
                     status.office.links_up > 0,
@@ -48,9 +54,14 @@ pub async fn report(api: Arc<Api>) {
                 if told != signals {
                     (told, pause, due) = (signals, FIRST_PAUSE, Instant::now());
                 }
-                if Instant::now() >= due {
-                    let _ = api.office.ask(|office, _, now| office.report_health(now, health)).await;
+                let is_due = Instant::now() >= due;
+                if is_due {
                     (due, pause) = (Instant::now() + pause, LONGEST_PAUSE.min(4 * pause));
+                }
+                let may_tell_of_mail = told_at.elapsed() >= LEAST_PAUSE_FOR_MAIL * observers.len() as u32;
+                if is_due || may_tell_of_mail && told_of_mail != held_up {
+                    let _ = api.office.ask(|office, _, now| office.report_health(now, health)).await;
+                    (told_of_mail, told_at) = (held_up, Instant::now());
                 }
                 wait = wait.min(due - Instant::now());
             }
@@ -64,7 +75,7 @@ fn observers_in(roster: &Roster) -> Vec<OfficeId> {
     roster.observers().collect()
 }
 
-fn health_of(status: &Status) -> Health {
+fn health_of(api: &Api, status: &Status, backlogs: Vec<Backlog>) -> Health {
     let (office, store) = (&status.office, &status.store);
     Health {
         sent_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
@@ -78,6 +89,8 @@ fn health_of(status: &Status) -> Health {
         disk_failing: store.write_error.is_some(),
         budget_spent: Some(status.traffic.budget_spent),
         operators_to_spare: office.margin.operators,
+        waits: Some(waits::of_last_hour(api)).filter(|waits| waits.count() > 0),
+        backlogs: Some(backlogs).filter(|backlogs| !backlogs.is_empty()),
         reporter: None,
     }
 }

@@ -16,7 +16,11 @@ use splitmesh_sharing::MAX_BODY;
 const OUTBOX_FULL: &str = "the outbox is full: wait for mail to be delivered, cancel some, or raise its limits";
 
 pub async fn json(api: App) -> Result<Json<Status>> {
-    let mut status = gather(&api).await?;
+    Ok(Json(with_verdict(gather(&api).await?)))
+}
+
+/// Adds what the store and the members have against sending to what the links have.
+pub fn with_verdict(mut status: Status) -> Status {
     let disk_trouble = match &status.store.write_error {
         Some(cause) => Some(format!("this office cannot write to its disk: {cause}")),
         None => status.store.disk_full.then(|| "this office's disk is full: free some space".into()),
@@ -27,7 +31,7 @@ pub async fn json(api: App) -> Result<Json<Status>> {
     if trouble.is_some() && !status.office.revoked {
         (status.office.can_send, status.office.why_not) = (false, trouble);
     }
-    Ok(Json(status))
+    status
 }
 
 /// What any token may know: its own scope, and whether mail can leave.

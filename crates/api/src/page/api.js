@@ -18,9 +18,16 @@ import { parse, request } from "./connection.js";
  * @typedef {FileEntry & { whole: boolean, path: string | null }} Attachment
  * @typedef {Omit<Office, "id" | "groups"> & {
  *   last_contact: string | null, version: string | null, undelivered: number | null, uncollected: number | null,
- *   disk_free_bytes: number | null,
+ *   disk_free_bytes: number | null, wait_ms: Wait | null, waiting: HeldUp[],
  *   trouble: "never_heard" | "silent" | "disk_full" | "disk_failing" | "no_safe_plan" | "budget_spent" | null
  * }} Report
+ * @typedef {{ p50: number, p99: number, messages: number }} Wait
+ * @typedef {{ to: string | null, reason: string, messages: number, waited_s: number }} HeldUp
+ * @typedef {{
+ *   at: number, wait_ms: Wait | null, waiting_messages: number, offices_in_trouble: number, relays_down: number
+ * }} Sample
+ * @typedef {{ name: string, operator: string, is_down: boolean | null }} Relay
+ * @typedef {{ offices: Report[], relays: Relay[], day: Sample[] }} Fleet The last of its `day` is the present.
  * @typedef {{ editor: string, count: number }} Version
  * @typedef {{ site: string | null, group: string | null, offices: number[] }} Audience
  *   Its `offices` are those that a letter names only for being in it.
@@ -75,9 +82,9 @@ export function access() {
   return ask("token");
 }
 
-/** @returns {Promise<Report[]>} */
+/** @returns {Promise<Fleet>} */
 export async function fleet() {
-  return (await ask("fleet")).offices;
+  return ask("fleet");
 }
 
 /** @returns {Promise<Office[]>} */

@@ -59,6 +59,25 @@ export function size(bytes) {
   return (bytes / 1024 ** step).toLocaleString(locale, { ...style, maximumFractionDigits: step > 1 ? 1 : 0 });
 }
 
+/** Each with the least that it is used for, and its length in milliseconds. */
+const TIME_UNITS = /** @type {const} */ ([
+  ["day", 2, 86_400_000],
+  ["hour", 2, 3_600_000],
+  ["minute", 2, 60_000],
+  ["second", 1, 1000],
+]);
+
+/** @param {number} ms */
+export function duration(ms) {
+  const [unit, , length] = TIME_UNITS.find(([, least, each]) => ms >= least * each) ?? ["millisecond", 0, 1];
+  return (ms / length).toLocaleString(locale, { style: "unit", unit, maximumSignificantDigits: 2 });
+}
+
+/** @param {number} ms */
+export function timeOfDay(ms) {
+  return new Date(ms).toLocaleTimeString(locale, { timeStyle: "short" });
+}
+
 /** @param {number} ms */
 export function longDate(ms) {
   return new Date(ms).toLocaleString(locale, { dateStyle: "medium", timeStyle: "short" });

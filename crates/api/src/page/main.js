@@ -8,7 +8,7 @@ import { Locked, Outage, Refusal, endSession, renewSession, signIn } from "./con
 import { byId, say } from "./dom.js";
 import { unfinishedDrafts } from "./draft.js";
 import { isFetching } from "./files.js";
-import { showFleet } from "./fleet.js";
+import { NO_FLEET, showFleet } from "./fleet.js";
 import { applyLanguage, count, words } from "./language.js";
 import * as link from "./link.js";
 import * as list from "./list.js";
@@ -128,7 +128,7 @@ function clear() {
   showItem("");
   closeForm();
   setOffices([], "");
-  showFleet([]);
+  showFleet(NO_FLEET);
   dismissAll();
   list.openFolder("inbox");
 }

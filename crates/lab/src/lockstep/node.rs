@@ -26,7 +26,7 @@ impl Node {
         crate::node::plant_chosen_bug();
         let (_log, here) = (logging::init()?, Path::new("."));
         match self {
-            Self::Office => splitmesh_office::run(here),
+            Self::Office => splitmesh_office::run(here, None),
             Self::Relay => relay::run(here),
             Self::Remove { seat } => {
                 let seat: Seat = serde_json::from_str(seat)?;

@@ -405,6 +405,7 @@ impl Host {
                 }
                 self.role.roster().into_iter().for_each(|roster| self.roster_file = roster.clone())
             }
+            Notice::Dispatch(_) => self.context.count("dispatch"),
             Notice::Warning(warning) => {
                 self.context.count(warning.kind());
                 if let (Warning::Muted(name, ..), Some(roster)) = (&warning, self.role.roster())

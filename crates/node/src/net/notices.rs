@@ -1,16 +1,19 @@
-//! Acts on a machine's notices: roster updates go to the roster file, warnings to the log.
+//! Acts on a machine's notices: roster updates go to the roster file, warnings to the log, dispatches to the API.
 
 use super::roster_writer::{Outcome, RosterWriter};
 use anyhow::Result;
-use splitmesh_protocol::{Machine, Notice, Warning};
+use splitmesh_protocol::{Dispatch, Machine, Notice, Warning};
 use splitmesh_roster::{OwnFile, Recorder, Roster};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
+use tokio::sync::broadcast;
 
 /// Of each kind. Peers cause warnings, so they must not be able to fill the log.
 const LOGGED_A_MINUTE: u32 = 20;
 const MINUTE: Duration = Duration::from_secs(60);
 const ROSTER_UNSAVED: &str = "roster_unsaved";
+/// A listener that falls further behind loses some, as the network may.
+const DISPATCHES_KEPT: usize = 64;
 
 pub struct Notices {
     roster_writer: RosterWriter,
@@ -19,6 +22,7 @@ pub struct Notices {
     latest: BTreeMap<&'static str, String>,
     /// When each kind's minute began, and its warnings since.
     this_minute: BTreeMap<&'static str, (Instant, u32)>,
+    dispatches: broadcast::Sender<Dispatch>,
 }
 
 impl Notices {
@@ -31,6 +35,7 @@ impl Notices {
             counts: BTreeMap::new(),
             latest: BTreeMap::new(),
             this_minute: BTreeMap::new(),
+            dispatches: broadcast::Sender::new(DISPATCHES_KEPT),
         })
     }
 
@@ -39,6 +44,7 @@ impl Notices {
             match notice {
                 Notice::RosterUpdated(update) => self.roster_writer.save(update),
                 Notice::Warning(warning) => self.warn(warning.kind(), warning.to_string()),
+                Notice::Dispatch(dispatch) => _ = self.dispatches.send(dispatch),
             }
         }
         while let Some(outcome) = self.roster_writer.poll_outcome() {
@@ -52,6 +58,11 @@ impl Notices {
     /// Calls back, on another thread, once every roster update that was drained is saved or has failed to be.
     pub fn confirm_roster_saved(&self, reply: impl FnOnce(Outcome) + Send + 'static) {
         self.roster_writer.confirm(reply);
+    }
+
+    /// Those that arrive from now on.
+    pub fn dispatches(&self) -> broadcast::Receiver<Dispatch> {
+        self.dispatches.subscribe()
     }
 
     /// Why the roster file lags behind the roster, while it does.

@@ -4,8 +4,10 @@ use crate::metrics::{Histogram, Metrics};
 use parking_lot::Mutex;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Reason;
+use splitmesh_protocol::wire::Waits;
 use splitmesh_store::{Failures, Fate};
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// As the API gives it.
@@ -28,6 +30,8 @@ pub struct Outcomes {
     since: Instant,
     failures: Mutex<BTreeMap<&'static str, u64>>,
     deliveries: Histogram,
+    /// The same in finer buckets, for the fleet.
+    waits: [AtomicU32; Waits::BUCKETS],
     commits: Histogram,
 }
 
@@ -38,6 +42,7 @@ impl Default for Outcomes {
             since: Instant::now(),
             failures: Mutex::new(reasons.map(|reason| (reason, 0)).collect()),
             deliveries: Histogram::new(DELIVERY_BOUNDS_S),
+            waits: [const { AtomicU32::new(0) }; _],
             commits: Histogram::new(COMMIT_BOUNDS_S),
         }
     }
@@ -55,12 +60,20 @@ impl Outcomes {
 
     pub(super) fn note_fate(&self, id: MessageId, fate: Fate) {
         let (reason, maybe_delivered) = match fate {
-            Fate::Delivered { after } => return self.deliveries.observe(after.as_secs_f64()),
+            Fate::Delivered { after } => {
+                self.waits[Waits::bucket_of(after)].fetch_add(1, Relaxed);
+                return self.deliveries.observe(after.as_secs_f64());
+            }
             Fate::Lost => (LOST, false),
             Fate::Failed { reason, maybe_delivered } => (reason.code(), maybe_delivered),
         };
         *self.failures.lock().entry(reason).or_default() += 1;
         tracing::warn!(kind = "message_failed", %id, reason, maybe_delivered);
+    }
+
+    /// Since the start. The counts wrap.
+    pub fn waits(&self) -> [u32; Waits::BUCKETS] {
+        self.waits.each_ref().map(|count| count.load(Relaxed))
     }
 
     pub(super) fn note_commit(&self, took: Duration) {

@@ -2,11 +2,16 @@
 
 use super::Office;
 use crate::conversation::Intake;
-use crate::wire::{Findings, Health, ProgramVersion, RelayFinding, Sealed};
-use crate::{Time, Warning};
+use crate::store::Reason;
+use crate::wire::{Backlog, DispatchShare, Findings, Health, ProgramVersion, RelayFinding, Sealed};
+use crate::{Activity, Dispatch, MessageId, Time, Unsent, Warning};
 use splitmesh_flow::Slot;
 use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Entropy, Priority};
 use std::collections::BTreeMap;
+
+/// Mail that has moved more lately than this is simply on its way.
+const HELD_UP_AFTER: Time = Time::from_secs(10);
 
 impl Office {
     /// Sends it once to each observer. `health.sent_at` is by the driver's clock, which the relays' time overrides.
@@ -14,6 +19,52 @@ impl Office {
         if !self.links.is_standing_down() && self.owned.keeper_since().is_some() {
             self.counters.sent_bytes.control += self.health.send(now, &mut self.links, health) as u64;
         }
+    }
+
+    /// It leaves only when mail could. What arrives is a [`crate::Notice::Dispatch`].
+    pub fn send_dispatch(&mut self, now: Time, dispatch: &Dispatch, entropy: &mut dyn Entropy) -> Result<(), Unsent> {
+        if self.is_revoked() || self.links.is_standing_down() || !self.links.rules_are_confirmed(now) {
+            return Err(Unsent::CannotSend);
+        }
+        let cost = self.dispatches.send(now, (&mut self.links, &mut self.planner), dispatch, entropy)?;
+        self.counters.sent_bytes.control += cost as u64;
+        Ok(())
+    }
+
+    pub(super) fn on_dispatch_share(&mut self, from: OfficeId, sealed: Sealed<DispatchShare>) -> Intake {
+        match self.dispatches.receive(self.now, &self.links, from, sealed) {
+            Ok(whole) => {
+                self.dispatches.arrived.extend(whole);
+                Intake::Taken
+            }
+            Err(intake) => intake,
+        }
+    }
+
+    /// One for each recipient whose mail is held up.
+    pub fn backlogs(&self, now: Time) -> Vec<Backlog> {
+        let date = self.likely_time(now, Time::ZERO);
+        let backlog = |to: OfficeId| {
+            let conversation = self.conversations.get(to)?;
+            let waited = conversation.wait(now, date).filter(|waited| *waited >= HELD_UP_AFTER)?;
+            let next = MessageId { from: self.id(), to, incarnation: self.lineage.incarnation(), seq: u64::MAX };
+            // What holds up urgent mail holds up all.
+            let reasons = [Priority::Urgent, Priority::Normal, Priority::Bulk].map(|it| self.activity(next, it));
+            let reason = reasons.into_iter().find_map(|activity| match activity {
+                Activity::Sending | Activity::Waiting(Reason::Queued) => None,
+                Activity::Waiting(reason) => Some(reason),
+            });
+            let [messages, waited_s] = [conversation.undelivered(), waited.as_secs()].map(|it| it.min(u32::MAX.into()));
+            Some(Backlog::new(to.0, reason.unwrap_or(Reason::Queued), messages as u32, waited_s as u32))
+        };
+        self.conversations.peers_where(|_, it| it.undelivered() > 0).into_iter().filter_map(backlog).collect()
+    }
+
+    /// For each relay that this office has a link to or has failed to reach, whether it is out of reach.
+    pub fn relays_down(&self) -> BTreeMap<Slot, bool> {
+        let slots = self.links.fleet().ends().iter().map(|end| end.slot);
+        let tried = slots.filter(|slot| self.links.is_live(*slot) || self.links.is_known_dead(*slot));
+        tried.map(|slot| (slot, !self.links.is_live(slot))).collect()
     }
 
     /// Returns when to be called again.

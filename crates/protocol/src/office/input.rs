@@ -299,6 +299,7 @@ impl Office {
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Findings(sealed)) => self.on_findings(from, sealed),
+            Ok(Body::Dispatch(sealed)) => self.on_dispatch_share(from, sealed),
             Ok(Body::Waybill(sealed)) => self.watch.on_waybill(self.now, &mut self.links, from, back, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame, back)),
             Ok(Body::Absent) if self.conversations.get(from).is_some() => {
@@ -407,6 +408,6 @@ impl Machine for Office {
     }
 
     fn poll_notice(&mut self) -> Option<Notice> {
-        self.links.poll_notice()
+        self.links.poll_notice().or_else(|| self.dispatches.arrived.pop_front().map(Notice::Dispatch))
     }
 }

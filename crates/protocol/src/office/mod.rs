@@ -37,6 +37,7 @@ pub use inbox_room::RoomReporter;
 pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};
 
 use crate::conversation::Events;
+use crate::dispatches::Dispatches;
 use crate::health::HealthReports;
 use crate::jamming::{FindingsDesk, JammerWatch};
 use crate::link_manager::LinkManager;
@@ -61,6 +62,7 @@ pub struct Office {
     lineage: Lineage,
     claims: epoch::Claims,
     health: HealthReports,
+    dispatches: Dispatches,
     watch: JammerWatch,
     findings: FindingsDesk,
     mailroom: Mailroom,

@@ -95,6 +95,7 @@ impl Office {
             claims: Claims::new(now, stored, living.era.epoch, rng.u64(..)),
             card: Default::default(),
             health: HealthReports::new(identity, id, seed),
+            dispatches: Default::default(),
             watch: JammerWatch::new(seed),
             findings: Default::default(),
             mailroom: Mailroom::new(identity, &config, stored.sealing_keys.clone()),

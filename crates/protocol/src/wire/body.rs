@@ -3,14 +3,14 @@
 //! ```text
 //! shares:  0, or 128 + token | CBOR [index, stripe, offset, spend] | CBOR manifest | the shares' bytes | tag
 //! control: 1 | encrypted(CBOR control frame | signature) | tag
-//! a note:  2, or 16 to 18 | encrypted CBOR | tag
+//! a note:  2, or 16 to 19 | encrypted CBOR | tag
 //! stock:   3 | CBOR [incarnation, start, row, z, unspent, columns, share of the seed] | random bytes | tag
 //! ```
 
 use super::Spend;
 use super::cbor::append;
 use super::{Author, CheckedFrame, Control, ControlSignature, Health, Malformed, Manifest, TransferId, forward_header};
-use super::{Echo, Findings, Waybill};
+use super::{DispatchShare, Echo, Findings, Waybill};
 use crate::Incarnation;
 use crate::job::Block;
 use minicbor::{Decode, Decoder, Encode};
@@ -30,6 +30,7 @@ const OTHER_VERSION: u8 = 7;
 pub(super) const WAYBILL: u8 = 16;
 pub(super) const ECHO: u8 = 17;
 pub(super) const FINDINGS: u8 = 18;
+pub(super) const DISPATCH: u8 = 19;
 /// Added to the token of shares that bear one.
 const SHARES_WITH_TOKEN: u8 = 128;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
@@ -49,6 +50,7 @@ pub enum Body<'a> {
     Waybill(Sealed<'a, Waybill>),
     Echo(Sealed<'a, Echo>),
     Findings(Sealed<'a, Findings>),
+    Dispatch(Sealed<'a, DispatchShare>),
     Stock(StockFrame<'a>),
     /// Asks a relay whether the office is linked to it.
     Seek,
@@ -75,6 +77,7 @@ impl<'a> Body<'a> {
             (&WAYBILL, sealed) => Ok(Self::Waybill(Sealed(sealed, PhantomData))),
             (&ECHO, sealed) => Ok(Self::Echo(Sealed(sealed, PhantomData))),
             (&FINDINGS, sealed) => Ok(Self::Findings(Sealed(sealed, PhantomData))),
+            (&DISPATCH, sealed) => Ok(Self::Dispatch(Sealed(sealed, PhantomData))),
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
             (&SEEK, []) => Ok(Self::Seek),
             (&ABSENT, []) => Ok(Self::Absent),

@@ -1,7 +1,7 @@
 //! What an office tells the fleet's observers of itself.
 
-use super::RelayFinding;
 use super::body::{HEALTH, Note};
+use super::{Backlog, RelayFinding, Waits};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeEntry;
@@ -35,6 +35,14 @@ pub struct Health {
     /// [`crate::Margin::operators`].
     #[n(10)]
     pub operators_to_spare: Option<u16>,
+    /// Of the messages that it has had delivered in the last hour. `None` if there were none, and before version 0.8.
+    #[n(11)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waits: Option<Waits>,
+    /// A [`Backlog::summary`]. `None` if nothing is held up, and before version 0.8.
+    #[n(12)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backlogs: Option<Vec<Backlog>>,
     /// The start of the key that it came under, which the observer notes. One before 0.7 did not.
     #[cbor(skip)]
     pub reporter: Option<u32>,
@@ -42,6 +50,12 @@ pub struct Health {
 
 impl Health {
     const LONGEST_VERSION: usize = 32;
+
+    /// Whether its office has shown that it knows dispatches. An earlier one would take them for a flood.
+    pub fn takes_dispatches(&self) -> bool {
+        let mut numbers = self.version.split('.').map(|number| number.parse::<u32>().ok());
+        numbers.next().flatten().zip(numbers.next().flatten()) >= Some((0, 8))
+    }
 
     /// Whether it is the word of the office's present key, and not of one that was replaced.
     pub fn is_of(&self, office: &OfficeEntry) -> bool {
@@ -53,6 +67,9 @@ impl Note for Health {
     const KIND: u8 = HEALTH;
 
     fn is_within_limits(&self) -> bool {
-        self.version.len() <= Self::LONGEST_VERSION && self.version.bytes().all(|byte| byte.is_ascii_graphic())
+        self.version.len() <= Self::LONGEST_VERSION
+            && self.version.bytes().all(|byte| byte.is_ascii_graphic())
+            && self.waits.as_ref().is_none_or(Waits::is_sound)
+            && self.backlogs.as_ref().is_none_or(|backlogs| backlogs.len() <= Backlog::MOST_LISTED)
     }
 }

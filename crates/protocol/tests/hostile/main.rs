@@ -1,5 +1,6 @@
 //! What a stolen office or a jammer can do to a real office or relay. All times are virtual.
 
+mod dispatches;
 mod idle;
 mod jammer;
 mod lateness;

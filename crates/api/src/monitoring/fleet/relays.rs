@@ -1,4 +1,4 @@
-//! What the offices hold against each relay, at an observer.
+//! What the offices hold against each relay, and whether it is down, at an observer.
 
 use crate::Api;
 use crate::error::Result;
@@ -8,8 +8,9 @@ use splitmesh_protocol::wire::ProgramVersion;
 use splitmesh_protocol::{RelayVerdict, verdicts};
 
 pub async fn list(api: &Api) -> Result<Vec<FleetRelay>> {
-    let (own, versions) =
-        api.office.ask(|office, _, now| (office.relay_findings(now), office.relay_versions())).await?;
+    let (own, versions, down) = (api.office)
+        .ask(|office, _, now| (office.relay_findings(now), office.relay_versions(), office.relays_down()))
+        .await?;
     let (of_members, roster) = (peers::relay_findings(api).await, api.office.roster());
     let mut verdicts = verdicts(&roster, api.office.id, own.into_iter().chain(of_members.into_iter().flatten()));
     let banned = roster.banned();
@@ -26,6 +27,7 @@ pub async fn list(api: &Api) -> Result<Vec<FleetRelay>> {
             witnesses: witnesses.len(),
             suspect: is_suspect,
             banned: banned.contains(&slot),
+            is_down: down.get(&slot).copied(),
         }
     });
     Ok(relays.collect())

@@ -123,8 +123,10 @@ impl World {
                 self.act(office, action);
             }
             while let Some(notice) = self.driver(office).office.poll_notice() {
-                if let Notice::Warning(warning) = notice {
-                    self.driver(office).warnings.push(warning);
+                match notice {
+                    Notice::Warning(warning) => self.driver(office).warnings.push(warning),
+                    Notice::Dispatch(dispatch) => self.driver(office).dispatches.push(dispatch),
+                    Notice::RosterUpdated(_) => {}
                 }
             }
             if told { now } else { due }

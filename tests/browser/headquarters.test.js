@@ -107,7 +107,7 @@ test("the fleet shows what is held up and which relays are down, and plots a day
   });
   await tab.folder("fleet");
   await tab.sees("9 of 10 offices");
-  await tab.sees(/office-3.*Mail held up.*office-9 3 · 14 min.* · not online/s, tab.page.locator("tbody"));
+  await tab.sees(/office-3.*Mail held up.*office-9 \(3\) · 14 min.* · not online/s, tab.page.locator("tbody"));
   await tab.sees(/Relays out of reach: \S+ \(.+\)/);
   await tab.sees(/p50 160 ms\s+p99 1.2 sec/);
   const lines = await tab.page.locator(".plot path:not(.grid)").evaluateAll((all) => all.map((it) => it.outerHTML));

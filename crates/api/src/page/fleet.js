@@ -36,7 +36,7 @@ function condition({ revoked, trouble, waiting }) {
 
 /** @param {HeldUp} mail */
 function heldUp({ to, reason, messages, waited_s }) {
-  const detail = `${count(messages)} · ${duration(1000 * waited_s)} · ${lookUp(words.heldUpBecause, reason) ?? reason}`;
+  const detail = `(${count(messages)}) · ${duration(1000 * waited_s)} · ${lookUp(words.heldUpBecause, reason) ?? reason}`;
   return el("li", "", el("bdi", "", to ?? words.otherOffices), " ", el("span", "hint", detail));
 }
 

@@ -11,6 +11,7 @@ mod bulletins;
 mod channels;
 mod crowding;
 mod delivering;
+mod fleet;
 mod keeping;
 mod keys;
 mod large_files;

@@ -2,7 +2,8 @@
 #![no_main]
 
 use splitmesh_protocol::wire::{
-    Address, Author, Body, Control, DispatchShare, Echo, Findings, Frame, Health, Note, Sealed, ShareFrame, StockFrame, Waybill,
+    Address, Author, Body, Control, DispatchShare, Echo, Findings, Frame, Health, Note, Sealed, ShareFrame, StockFrame,
+    Waybill,
 };
 use splitmesh_roster::{Identity, NetworkId, OfficeId};
 use splitmesh_sharing::TagKey;

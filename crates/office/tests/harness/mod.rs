@@ -124,7 +124,7 @@ impl Office {
         let (waker, bug) = (tcp.waker(), self.bug);
         let thread = thread::spawn(move || {
             splitmesh_planted::plant(bug);
-            splitmesh_office::run_with(&dir, tcp, None)
+            splitmesh_office::run_with(&dir, tcp)
         });
         eventually("the office listens", || thread.is_finished() || TcpStream::connect(self.address).is_ok());
         if thread.is_finished() {

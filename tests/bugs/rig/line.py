@@ -34,7 +34,7 @@ def carried_kb():
     return [int(shell(f"tc -s class show dev line classid 1:{n}").split("Sent ")[1].split()[0]) // 1000 for n in (2, 3)]
 
 
-def offices_with_a_line(up_kbit_s, down_kbit_s):
+def network_with_a_line(up_kbit_s, down_kbit_s):
     """Three offices. The first has started behind such a line, with 240 ms of queue each way, and declares no rate."""
     net = Network(3, 96)
     net.ready()
@@ -51,7 +51,11 @@ def offices_with_a_line(up_kbit_s, down_kbit_s):
     subprocess.run(["nft", "-f", "-"], input=RULES.encode(), check=True)
     field.start()
     field.ready()
-    return net.offices
+    return net
+
+
+def offices_with_a_line(up_kbit_s, down_kbit_s):
+    return network_with_a_line(up_kbit_s, down_kbit_s).offices
 
 
 def begin_backlog(sender, recipient, arrived):

@@ -1,5 +1,5 @@
-"""An office has a marker in all that its users and its administrator can word. Its own `doctor` and `status ID` show the
-markers, and nothing that an observer is told does. It starts no program to answer.
+"""An office has a marker in all that its users and its administrator can word. Its own `doctor` and `status ID`
+show the markers, and nothing that an observer is told does. It starts no program to answer.
 """
 
 import json

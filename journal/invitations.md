@@ -74,5 +74,9 @@ user could then have joined one to a network of his own. The menu entry starts i
   not apply until the delegate had posted, and the delegate had nothing to approve. The test of a lost disk found it.
 - The first draft would have called the reception under the lock of the delegate's folder, as other commands do with an
   office. A reception that hangs would then hold up `delegate revoke`. Invitations have a lock of their own.
+- I guessed that signing for one office at a time would do. Each signing checks every name, which cost 19 ms an office in a
+  roster of 3,000: a minute under the delegate's lock if all came at once. One signing for the round took 40 offices from 0.87 s to
+  0.22 s, the same as one. Inviting 3,000 beside 3,000 took 5.2 s, since each unknown name was given spelling suggestions. It now takes 0.4 s.
+- A successor's invitation first outlived its office's revocation, though it may lie on the very machine that was seized.
 - A folder that had applied with a forged invitation would have gone on with a true one, under a key whose recovery key
   the forger has. It now keeps to the first delegate that it has applied to.

@@ -9,6 +9,7 @@ mod deployment;
 mod doctor;
 mod encryption;
 mod fleet;
+mod invitations;
 mod large_files;
 mod mailboxes;
 mod members;

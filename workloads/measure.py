@@ -30,9 +30,13 @@ SMALL_BYTES = 65_536
 
 
 class Run:
-    """One workload and its record. A message that was never read is infinitely late."""
+    """One workload and its record. A message that was never read is infinitely late.
+
+    A warm-up's messages are left out, and times count from its end. But the record's costs are those of the whole run.
+    """
 
     def __init__(self, workload: Path, record: Path, samples: Sequence[threads.Sample] = ()) -> None:
+        self.warm_up_ms = zero = floor.warm_up_ms(workload)
         setup_s = json.loads((record / "run.json").read_text())["setup_s"] if samples else 0
         self.samples = [sample for sample in samples if sample.at >= setup_s]
         self.offices = [row["name"] for row in floor.table(workload, "offices")]
@@ -40,17 +44,30 @@ class Run:
             o["name"] for o in floor.table(workload, "offices") if float(o["delay_ms"]) >= SATELLITE_MS
         }
         self.outages = floor.outages(workload)
-        self.traffic = floor.table(workload, "traffic")
-        self.due = [float(row["at_ms"]) for row in self.traffic]
-        first_read = {row["id"]: float(row["at_ms"]) for row in reversed(floor.table(record, "received"))}
+        for spans in self.outages.values():
+            spans[:] = [(begin - zero, end - zero) for begin, end in spans]
+        self.played = floor.table(workload, "traffic")
+        first = sum(float(row["at_ms"]) < zero for row in self.played)
+        self.traffic = self.played[first:]
+        self.due = [float(row["at_ms"]) - zero for row in self.traffic]
+        first_read = {row["id"]: float(row["at_ms"]) - zero for row in reversed(floor.table(record, "received"))}
         sent = floor.table(record, "sent")
+        # An earlier hour that never arrived would leave the network cold.
+        if any(row["id"] not in first_read for row in sent[:first]):
+            print("warning: some of the warm-up's mail was never read", file=sys.stderr)
+        self.read_in_warm_up = [
+            it for it, row in zip(self.played[:first], sent, strict=False) if row["id"] in first_read
+        ]
+        sent = sent[first:]
         self.read = [first_read.get(row["id"], inf) for row in sent]
-        self.accepted = [float(row["accepted_ms"] or inf) for row in sent]
+        self.accepted = [float(row["accepted_ms"] or inf) - zero for row in sent]
         self.failed = sum(row["state"] == "failed" for row in sent)
-        self.faults = floor.table(workload, "faults")
+        self.faults = [
+            row | {"at_ms": str(max(0, float(row["at_ms"]) - zero))} for row in floor.table(workload, "faults")
+        ]
         self.waits = [read - due for read, due in zip(self.read, self.due, strict=True)]
-        self.floor = floor.floor_waits(workload)
-        self.ideal = floor.floor_waits(workload, is_shared=True)
+        self.floor = floor.floor_waits(workload)[first:]
+        self.ideal = floor.floor_waits(workload, is_shared=True)[first:]
         self.nodes = {row["name"]: row for row in floor.table(record, "nodes")}
         self.rows = range(len(self.traffic))
 
@@ -94,19 +111,20 @@ class Run:
         offices = set(self.offices)
         up_bytes = sum(int(node["up_bytes"]) for name, node in self.nodes.items() if name.partition("#")[0] in offices)
         hub = [node for name, node in self.nodes.items() if name.partition("#")[0] == self.offices[0]]
-        hub_read = max(1, sum(self.of_hub(row) and self.read[row] < inf for row in self.rows))
+        hub_read = sum(self.offices[0] in (row["from"], row["to"]) for row in self.read_in_warm_up)
+        hub_read = max(1, hub_read + sum(self.of_hub(row) and self.read[row] < inf for row in self.rows))
         return {
             "unread": self.read.count(inf),
-            "cpu_ms_a_message": 1e3 * sum(float(node["cpu_s"]) for node in self.nodes.values()) / len(self.rows),
-            "syncs_a_message": sum(int(node.get("syncs", 0)) for node in self.nodes.values()) / len(self.rows),
-            "uplink_bytes_a_byte": up_bytes / sum(int(row["bytes"]) for row in self.traffic),
+            "cpu_ms_a_message": 1e3 * sum(float(node["cpu_s"]) for node in self.nodes.values()) / len(self.played),
+            "syncs_a_message": sum(int(node.get("syncs", 0)) for node in self.nodes.values()) / len(self.played),
+            "uplink_bytes_a_byte": up_bytes / sum(int(row["bytes"]) for row in self.played),
             "hub_syncs_a_message": sum(int(node.get("syncs", 0)) for node in hub) / hub_read,
             "hub_cpu_us_a_message": 1e6 * sum(float(node["cpu_s"]) for node in hub) / hub_read,
         }
 
     def processors(self) -> Figures:
         """Who takes them: the other nodes, and each kind of thread of the first office."""
-        offices, ms_a_message = set(self.offices), 1e3 / len(self.rows)
+        offices, ms_a_message = set(self.offices), 1e3 / len(self.played)
         figures = {"relays_ms_a_message": 0.0, "other_offices_ms_a_message": 0.0}
         for name, node in self.nodes.items():
             if (office := name.partition("#")[0]) != self.offices[0]:
@@ -115,7 +133,7 @@ class Run:
         if not self.samples:
             return figures
         first, last = self.samples[0], max(self.samples, key=lambda sample: sample.running.total())
-        busy = [sample for sample in self.samples if sample.at <= first.at + self.due[-1] / 1e3][-1]
+        busy = [sample for sample in self.samples if sample.at <= first.at + (self.warm_up_ms + self.due[-1]) / 1e3][-1]
         figures["idle_cores"] = (busy.idle - first.idle) / (busy.at - first.at)
         figures["written_mb_a_second"] = (busy.written_mb - first.written_mb) / (busy.at - first.at)
         for name, ran_ns in reversed((last.running - first.running).most_common(6)):
@@ -441,6 +459,11 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
 }
 
 
+def label(name: str, is_warm: bool) -> str:
+    """The lab counts costs from time 0, so those of a warm run must not pass for the measured mail's."""
+    return f"{name}_with_warm_up" if is_warm and name.endswith(("_a_message", "_a_byte")) else name
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
@@ -454,6 +477,7 @@ def main() -> None:
     parser.add_argument("--played", type=Path, nargs=2, metavar=("WORKLOAD", "RECORD"), help="use a run already made")
     parser.add_argument("--own-cores", type=int, default=0, help="set so many aside for the first office")
     parser.add_argument("--others-in", type=Path, help="for all folders but the first office's, as /dev/shm")
+    parser.add_argument("--warm", action="store_true", help="measure once an earlier hour's pairs and stocks exist")
     parser.add_argument("--once", action="store_true", help="play an overload case at its --rate alone")
     parser.add_argument("--unknown-rates", action="store_true", help="leave the links' rates out of the settings")
     parser.add_argument("--key-ahead", choices=["true", "false"], help="in place of the product's default")
@@ -468,13 +492,13 @@ def main() -> None:
     if args.key_ahead:
         options += f" --key-ahead {args.key_ahead}"
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
-    arguments = variant.split() + overrides, options.split()
+    arguments = variant.split() + overrides + ["--warm"] * args.warm, options.split()
     bench = Bench(
         args.lab, verb, args.seed, args.scratch.resolve(), *arguments, args.played, args.own_cores, args.others_in
     )
     figures = (one_rate if args.once else compute)(bench)
     for name, value in figures.items():
-        print(f"{args.case} {name} {value:.3f}")
+        print(f"{args.case} {label(name, args.warm)} {value:.3f}")
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import mission
+import warm_up
 from mission import Office, Row
 
 STRAGGLE_MS = 600_000
@@ -426,6 +427,22 @@ def lose_zone(draft: Draft) -> None:
     draft.faults.append((end, "wipe", f"{hq}#1", ""))
 
 
+def warm(draft: Draft, usual_offices: list[Office], usual: set[Row]) -> int:
+    """Puts a warm-up first, and returns its length. Mail that is not the mission's `usual` had recurred all hour."""
+    names, length_ms = {office.name for office in draft.offices}, draft.end_ms
+    own = [row for row in draft.traffic if row not in usual]
+    earlier = [(start + row[0], *row[1:]) for start in range(0, warm_up.HOUR_MS, length_ms) for row in own]
+    if len(own) < len(draft.traffic):
+        hour = mission.make_traffic(draft.rng, usual_offices, warm_up.HOUR_MS / 1000, draft.args.load)
+        earlier += [row for row in hour if names.issuperset(row[1:3])]
+    links = draft.args.links
+    offices = [replace(office, up=office.up * links, down=office.down * links) for office in draft.offices]
+    rows, shift = warm_up.make(draft.rng, offices, earlier, draft.traffic)
+    draft.traffic = rows + [(at + shift, *rest) for at, *rest in draft.traffic]
+    draft.faults = [(at and at + shift, *rest) for at, *rest in draft.faults]
+    return shift
+
+
 def parse_args() -> argparse.Namespace:
     listing = "\n".join(f"  {name:<17}{variant.__doc__}" for name, variant in VARIANTS.items())
     parser = argparse.ArgumentParser(
@@ -455,6 +472,7 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--restart", action="store_true", help="for `urgent`")
     parser.add_argument("--no-mailboxes", action="store_true", help="for `office-hours`")
     parser.add_argument("--no-faults", action="store_true", help="the same traffic with no faults")
+    parser.add_argument("--warm", action="store_true", help="begin with mail that stands for an earlier hour")
     blackouts = parser.add_argument_group("blackouts", "They last for all but the first and last 20 s.")
     blackouts.add_argument("--how", choices=UNDO, default="cut", help="default: %(default)s")
     blackouts.add_argument("--operators", type=int, choices=range(1, mission.OPERATORS), default=4, metavar="N")
@@ -488,6 +506,7 @@ def main() -> None:
     traffic = mission.make_traffic(rng, offices, args.seconds, args.load)
     faults = mission.make_faults(rng, relays, args.seconds, args.churn, outage=False)
     draft = Draft(args, rng, relays, offices, traffic, faults)
+    usual = (list(offices), set(traffic)) if args.warm else None
     VARIANTS[args.variant](draft)
     if args.no_faults:
         draft.faults = [draft.last_action()]
@@ -499,6 +518,9 @@ def main() -> None:
 
     relays = [(*relay[:3], relay[3] * args.links, *relay[4:]) for relay in draft.relays]
     args.out.mkdir(parents=True, exist_ok=True)
+    (args.out / "warm_up.csv").unlink(missing_ok=True)
+    if usual:
+        mission.write(args.out / "warm_up.csv", "until_ms", [(warm(draft, *usual),)])
     mission.write(args.out / "regions.csv", "a,b,delay_ms", mission.make_regions())
     write_padded(args.out / "relays.csv", "name,operator,region,mbit_s,claimed_site,claimed_mbit_s", relays, 4)
     rows: list[Row] = [

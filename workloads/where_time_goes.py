@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Play the mission on real processes, and print where its messages' wait and its nodes' time go.
 
-Waits are those of the run's second half. Other options go to variants.py: `--load 3 --links 3`, or `--offices 300`.
+Waits are those of the run's second half. Other options go to variants.py: `--load 3 --links 3`, or `--warm`.
 """
 
 import argparse
@@ -18,7 +18,7 @@ from math import inf
 from pathlib import Path
 
 import floor
-from measure import HERE, Run
+from measure import HERE, Run, label
 
 # Reading every thread of 3,600 nodes would itself take a core.
 ONE_NODE_IN = 30
@@ -93,7 +93,9 @@ def print_phases(run: Run, rows: list[int]) -> None:
 
 
 def print_tail(run: Run, rows: list[int]) -> None:
-    first_rows = set({frozenset(run.pair(row)): row for row in reversed(run.rows)}.values())
+    met = {frozenset((row["from"], row["to"])) for row in run.read_in_warm_up}
+    firsts = {frozenset(run.pair(row)): row for row in reversed(run.rows)}
+    first_rows = {row for pair, row in firsts.items() if pair not in met}
     slowest, latest = (
         sorted(rows, key=key)[-max(1, len(rows) // 100) :]
         for key in (lambda row: run.waits[row], lambda row: run.waits[row] - run.ideal[row])
@@ -117,7 +119,7 @@ def print_nodes(run: Run, workload: Path, looks: list[Look]) -> None:
     mbit_s = {row["name"]: float(row["up_mbit_s"]) for row in floor.table(workload, "offices")}
     mbit_s |= {row["name"]: float(row["mbit_s"]) for row in floor.table(workload, "relays")}
     names = {"hq": run.offices[:1], "office": run.offices[1:], "relay": list(mbit_s.keys() - set(run.offices))}
-    first, last = looks[0], looks[-1]
+    first, last, length_ms = looks[0], looks[-1], run.warm_up_ms + run.due[-1]
     print("% of a node's time | computing | waiting for a core | on disk | uplink busy")
     for role, group in names.items():
         # A node that leaves takes its totals along, so only steps with the same nodes count.
@@ -127,7 +129,7 @@ def print_nodes(run: Run, workload: Path, looks: list[Look]) -> None:
             sum(b.running[role] - a.running[role] for a, b in steps) / node_ns,
             sum(b.runnable[role] - a.runnable[role] for a, b in steps) / node_ns,
             mean(b.on_disk[role] / b.nodes[role] for _, b in steps),
-            mean(int(run.nodes[name]["up_bytes"]) * 8e-3 / mbit_s[name] / run.due[-1] for name in group),
+            mean(int(run.nodes[name]["up_bytes"]) * 8e-3 / mbit_s[name] / length_ms for name in group),
         ]
         print(role, *(f"{100 * share:.2f}" for share in shares), sep=" | ")
     user, nice, system, idle, disk, hard, soft, stolen = (b - a for a, b in zip(first.ticks, last.ticks, strict=True))
@@ -161,9 +163,11 @@ def main() -> None:
         rows = [row for row in run.rows if 2 * run.due[row] >= run.due[-1]]
         print_phases(run, rows)
         print_tail(run, rows)
-        print_nodes(run, workload, [it for it in looks if 0.5 <= (it.at - setup_s) * 1e3 / run.due[-1] <= 1])
+        zero_s = setup_s + run.warm_up_ms / 1e3
+        print_nodes(run, workload, [it for it in looks if 0.5 <= (it.at - zero_s) * 1e3 / run.due[-1] <= 1])
         costs = run.costs()
-        print(*(f"{name} {costs[name]:.1f}" for name in ("unread", "cpu_ms_a_message", "syncs_a_message")), sep=", ")
+        names = ("unread", "cpu_ms_a_message", "syncs_a_message")
+        print(*(f"{label(name, run.warm_up_ms > 0)} {costs[name]:.1f}" for name in names), sep=", ")
         print(f"p99_over_floor {run.over_floor(rows)['p99_over_floor']:.3f}")
 
 

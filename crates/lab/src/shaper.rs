@@ -108,6 +108,33 @@ impl Shaper {
         })
     }
 
+    /// Says whether the waker may have rung.
+    fn wait_once(&mut self, timeout: Duration, events: &mut Vec<Event>) -> io::Result<bool> {
+        let mut socket_events = mem::take(&mut self.socket_events);
+        let may_be_woken = self.sockets.wait(self.sleep_within(timeout), &mut socket_events)?;
+        for event in socket_events.drain(..) {
+            match event {
+                Event::Accepted(id) => {
+                    let socket = self.sockets.own(id, self.next_id());
+                    self.open(socket, false);
+                }
+                Event::Writable(id) => self.on_socket_writable(id, events),
+                Event::Readable(id) => self.pull_later(id, false),
+                Event::HungUp(id) => self.pull_later(id, true),
+            }
+        }
+        self.socket_events = socket_events;
+
+        self.pull_in_turns();
+        let now = monotonic_now();
+        self.follow_cut_switch(now);
+        if !self.cut {
+            self.deliver_due(now, events);
+            self.give_uplink_turns(now, events);
+        }
+        Ok(may_be_woken)
+    }
+
     fn sleep_within(&self, timeout: Duration) -> Duration {
         if !self.pull_queue.is_empty() {
             return Duration::ZERO;
@@ -162,27 +189,14 @@ impl Transport for Shaper {
     }
 
     fn wait(&mut self, timeout: Duration, events: &mut Vec<Event>) -> io::Result<()> {
-        let mut socket_events = mem::take(&mut self.socket_events);
-        self.sockets.wait(self.sleep_within(timeout), &mut socket_events)?;
-        for event in socket_events.drain(..) {
-            match event {
-                Event::Accepted(id) => {
-                    let socket = self.sockets.own(id, self.next_id());
-                    self.open(socket, false);
-                }
-                Event::Writable(id) => self.on_socket_writable(id, events),
-                Event::Readable(id) => self.pull_later(id, false),
-                Event::HungUp(id) => self.pull_later(id, true),
+        let (before, mut now) = (events.len(), monotonic_now());
+        let until = now.saturating_add(timeout);
+        // Bytes that are only being held would not wake a real node, so they must not cost this one a turn.
+        while !self.wait_once(until - now, events)? && events.len() == before {
+            now = monotonic_now();
+            if now >= until {
+                break;
             }
-        }
-        self.socket_events = socket_events;
-
-        self.pull_in_turns();
-        let now = monotonic_now();
-        self.follow_cut_switch(now);
-        if !self.cut {
-            self.deliver_due(now, events);
-            self.give_uplink_turns(now, events);
         }
         Ok(())
     }

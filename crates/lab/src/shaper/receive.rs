@@ -1,7 +1,6 @@
 //! The receiving half: pulls chunks from the sockets, and delivers each once it has crossed the path and the downlink.
 
 use super::chunk::{self, Chunk};
-use super::sockets::FAR;
 use super::{Place, Shaper, monotonic_now, wire_bytes};
 use crate::node::Panel;
 use bytes::{Buf, Bytes};
@@ -162,8 +161,8 @@ impl Shaper {
             // TCP's own handshake takes a round trip before the first byte can leave.
             connection.inbound.last_arrival = if same_clock { greeting.written_at } else { now } + 3 * delay;
         }
-        if same_clock && delay >= FAR {
-            self.sockets.move_far(&mut connection.socket, id)?;
+        if same_clock {
+            self.sockets.set_delay(&mut connection.socket, id, delay)?;
         }
         Ok(())
     }

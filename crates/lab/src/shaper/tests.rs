@@ -199,3 +199,21 @@ fn a_block_silences_open_connections_both_ways_and_new_ones_pass_once_it_is_lift
     run_until(&mut office, &mut relay, |_, relay| relay.received == b"15");
     assert_eq!((&office.received[..], office.hung_up), (&b"2"[..], 0));
 }
+
+#[test]
+fn bytes_that_are_held_end_no_wait_and_the_waker_does() {
+    for delay in [10, 30] {
+        let (mut a, mut b) = (Node::new(spec(delay, FAST, FAST)), Node::new(spec(delay, FAST, FAST)));
+        let id = a.dial_and_send(&b, b"1");
+        run_until(&mut a, &mut b, |_, b| b.received == b"1");
+        let (started, mut events) = (Instant::now(), Vec::new());
+        a.send(id, b"2");
+        b.shaper.wait(PATIENCE, &mut events).unwrap();
+        assert_eq!(events, [Event::Readable(b.accepted[0])]);
+        assert!(started.elapsed() >= ms(delay.into()));
+
+        b.shaper.waker().wake();
+        b.shaper.wait(PATIENCE, &mut events).unwrap();
+        assert!(started.elapsed() < PATIENCE);
+    }
+}

@@ -29,9 +29,12 @@ pub async fn watch(api: Arc<Api>) {
                 sleep(SHORTEST_EXCESS).await;
             }
         }
-        sleep(PAUSE).await;
+        let looked_at = Instant::now();
         let longest = if told == Excess::default() { Duration::MAX } else { REMIND_EVERY };
         let _ = timeout(longest, footprints.changed()).await;
+        if let Some(rest) = PAUSE.checked_sub(looked_at.elapsed()) {
+            sleep(rest).await;
+        }
     }
 }
 

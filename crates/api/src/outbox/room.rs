@@ -254,9 +254,11 @@ pub async fn watch(api: Arc<Api>) {
 
 /// Each spare that gives way may let only one more message go, so a queue must not wait a whole round for each.
 async fn until_mail_waits_for_spares(office: &Office) {
+    let mut stalls = office.signals.stall.subscribe();
     loop {
+        let _ = stalls.wait_for(|stall| stall.as_ref().is_some_and(|stall| stall.is_lack_of_room)).await;
         sleep(SEARCH_PAUSE).await;
-        let lacks_room = office.signals.stall.borrow().as_ref().is_some_and(|stall| stall.is_lack_of_room);
+        let lacks_room = stalls.borrow().as_ref().is_some_and(|stall| stall.is_lack_of_room);
         if lacks_room && office.outbox_room.spares_give_way() {
             return;
         }

@@ -62,6 +62,9 @@ pub async fn sweep(api: Arc<Api>) {
         if done_for.as_ref() != Some(&absent) && abandon_orphans(&api, &absent).await.is_ok() {
             done_for = Some(absent);
         }
+        if api.office.group().is_none() {
+            let _ = api.office.signals.has_uploads.subscribe().wait_for(|has_any| *has_any).await;
+        }
         sleep(PAUSE).await;
     }
 }

@@ -75,6 +75,7 @@ pub struct Signals {
     /// The rows of the outbox that count against no limit on messages.
     pub released_rows: AtomicU64,
     pub footprint: watch::Sender<Footprint>,
+    pub has_uploads: watch::Sender<bool>,
     /// As [`KeySize::percent_now`].
     pub key_percent: AtomicU64,
     /// A plain office's. The driver takes it away to have the committer report the inbox's room afresh.
@@ -110,6 +111,7 @@ impl Signals {
             to_key: AtomicU64::new(0),
             released_rows: AtomicU64::new(0),
             footprint: watch::Sender::default(),
+            has_uploads: watch::Sender::new(true),
             key_percent: AtomicU64::new(0),
             gauge: Mutex::default(),
             may_hold_commands: AtomicBool::new(false),
@@ -135,6 +137,8 @@ impl Signals {
         self.to_key.store(store.to_key(), Relaxed);
         self.released_rows.store(store.released_rows(), Relaxed);
         self.footprint.send_if_modified(|known| std::mem::replace(known, store.footprint()) != *known);
+        let has_uploads = store.totals().header.uploads > 0;
+        self.has_uploads.send_if_modified(|had| std::mem::replace(had, has_uploads) != has_uploads);
     }
 
     /// The disk to set aside for the keys of all queued mail, and of so many `more` bytes.

@@ -37,6 +37,7 @@ pub struct Index {
     events: Option<Receiver<Vec<Change>>>,
     /// Whether a claim has used it since [`stop_listening_when_idle`] last looked.
     is_in_use: bool,
+    first_use: Arc<Notify>,
     /// A member's store changes with no events before its office starts, and while it is outside the view.
     view: Option<watch::Receiver<ViewState>>,
     /// The order of the last arrival that the table has.
@@ -51,12 +52,26 @@ impl Index {
     pub fn new(office: &Handle) -> Self {
         let (queues, view) = (Queues::new(office.incarnation), office.peers.as_ref().map(|it| it.view_state.clone()));
         let (waiting, has_new_waiter, grants) = Default::default();
-        Self { queues, waiting, has_new_waiter, events: None, is_in_use: false, view, arrived: 0, grants, left: None }
+        Self {
+            queues,
+            waiting,
+            has_new_waiter,
+            events: None,
+            is_in_use: false,
+            first_use: Arc::default(),
+            view,
+            arrived: 0,
+            grants,
+            left: None,
+        }
     }
 
     pub(super) fn current(api: &Api) -> Result<MutexGuard<'_, Self>> {
         let mut index = api.claims.lock();
         index.is_in_use = true;
+        if index.events.is_none() {
+            index.first_use.notify_one();
+        }
         index.refresh(api)?;
         index.offer(BTreeSet::new());
         Ok(index)
@@ -152,6 +167,8 @@ impl Index {
 }
 
 pub async fn stop_listening_when_idle(api: Arc<Api>) {
+    let first_use = api.claims.lock().first_use.clone();
+    first_use.notified().await;
     loop {
         tokio::time::sleep(LISTENING_FOR).await;
         let mut index = api.claims.lock();

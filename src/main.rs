@@ -113,6 +113,9 @@ impl Command {
         if !matches!(self, Self::Demo | Self::Up(_) | Self::Office(_) | Self::Relay(_) | Self::Guard(_)) {
             end_on_signals()?;
         }
+        if matches!(self, Self::Demo | Self::Up(_) | Self::Office(_) | Self::Relay(_)) {
+            splitmesh_node::huge_code::load();
+        }
         match self {
             Self::Demo => demo::run(),
             Self::Up(args) => up::run(args),

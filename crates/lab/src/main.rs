@@ -61,10 +61,15 @@ fn execute(command: Command) -> Result<bool> {
         #[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
         Command::Lockstep(args) => splitmesh_lab::lockstep::run(&args),
         Command::Age(args) => sim::age(&args),
-        Command::Run(args) => run::run(&args),
+        Command::Run(args) => {
+            // Its nodes run the same file, and could not drop the small pages that this process has mapped.
+            splitmesh_node::huge_code::load();
+            run::run(&args)
+        }
         Command::Jam(args) => node::jamming_relay::run(&args).map(|()| true),
         Command::Node { node, parent } => {
             parent.map(die_with).transpose()?;
+            splitmesh_node::huge_code::load();
             node::run(&node).map(|()| true)
         }
         Command::Check { workload, dir } => Ok(report::check_folder(&Workload::read(&workload)?, &dir)?.holds()),

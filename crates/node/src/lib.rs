@@ -2,6 +2,7 @@
 
 pub mod folder;
 pub mod http;
+pub mod huge_code;
 pub mod logging;
 pub mod member;
 pub mod metrics;

@@ -25,6 +25,7 @@ impl Sender {
                 .map(|transfer| transfer.take_permit(cx.durable))
                 .collect();
         }
+        self.keyings.time(cx.now, cx.durable, cx.tuning);
         self.note_room_found();
         self.erase_keys_past_limit(cx);
         self.wanted = None;

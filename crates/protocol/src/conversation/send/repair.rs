@@ -29,7 +29,7 @@ impl Sender {
         let bytes = |transfers: &[Transfer]| transfers.iter().map(Transfer::whole_bytes).sum::<usize>();
         let before = bytes(&self.transfers);
         self.land();
-        self.delivered.add(cx.now, cx.tuning.pipeline_time, before - bytes(&self.transfers));
+        self.delivered.add(cx.now, self.keyings.pipeline_time(cx.tuning), before - bytes(&self.transfers));
         self.hold_back(cx);
         self.end_needless_patches(&ack);
 

@@ -342,7 +342,7 @@ impl Sender {
 
     /// How much may be in the making on a path so fast that the disk, and not the link, would keep it waiting.
     pub(super) fn pipeline_bytes(&self, cx: &Context) -> usize {
-        let span = cx.tuning.pipeline_time;
+        let span = self.keyings.pipeline_time(cx.tuning);
         // On a thin link, one large message is delivered all at once.
         self.delivered.bytes(cx.now, span).min(self.kbit_s(cx).map_or(usize::MAX, |rate| bytes_in(span, rate)))
     }

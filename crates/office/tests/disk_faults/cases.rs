@@ -13,7 +13,7 @@ const WAL: &str = "store.db-wal";
 fn fail_the_log_after_a_body(disk: &Disk, verdict: Verdict) {
     let (mut has_body, mut has_failed) = (false, false);
     disk.follow(move |call| {
-        has_body |= call.is(Kind::Sync, BODIES);
+        has_body |= call.is(Kind::Write, BODIES);
         if has_failed && [LOG, WAL].contains(&&*call.file) && call.kind != Kind::Read {
             return Verdict::Fail;
         }

@@ -22,7 +22,7 @@ pub type Change = Arc<[u8]>;
 pub struct Bases(HashMap<u32, (u32, Box<FrameBytes>)>);
 
 impl Bases {
-    pub fn encode(&mut self, _at: u64, frame: &FrameBytes) -> Change {
+    pub fn encode(&mut self, at: u64, frame: &FrameBytes) -> Change {
         let latest = self.0.get(&(number_in(frame) % MOST_BASES)).filter(|it| number_in(&it.1) == number_in(frame));
         let (base_at, base) = latest.map_or((NO_BASE, &[0; _]), |(at, base)| (*at, &**base));
         let (mut mask, mut words) = ([0; MASK_BYTES], Vec::with_capacity(PAGE_BYTES));
@@ -32,6 +32,7 @@ impl Bases {
                 words.extend_from_slice(word);
             }
         }
+        self.keep(at, frame);
         let checksum = crc32fast::hash(frame).to_le_bytes();
         [&frame[..FRAME_HEADER_BYTES], &checksum, &base_at.to_le_bytes(), &mask, &words].concat().into()
     }
@@ -82,9 +83,7 @@ mod tests {
         let (first, mut encoder) = ([7; FRAME_BYTES], Bases::default());
         let mut second = first;
         second[FRAME_BYTES - 1] = 8;
-        let whole = encoder.encode(0, &first);
-        encoder.keep(0, &first);
-        let change = encoder.encode(1, &second);
+        let [whole, change] = [(0, first), (1, second)].map(|(at, frame)| encoder.encode(at, &frame));
         assert_eq!([whole.len(), change.len()], [MOST_BYTES, MOST_BYTES - PAGE_BYTES + WORD_BYTES]);
         let decode = |mut bytes: &[u8], base| Bases::default().decode(1, &mut bytes, |_| base);
         assert_eq!((decode(&whole, None), decode(&change, Some(first))), (Some(first), Some(second)));

@@ -33,15 +33,15 @@ def test():
     b.greet(a)
     b.stop()
     ids = a.batch(b, [({}, b"note %d" % n) for n in range(500)])
-    ids += [a.send(b, b"earlier %d" % n) for n in range(30)]
+    ids += [a.send(b, b"earlier %d" % n) for n in range(100)]
     if not CONTROL:
         spoil_log(a, b, ids)
-    ids += [a.send(b, b"later %d" % n) for n in range(30)]
+    ids += [a.send(b, b"later %d" % n) for n in range(100)]
     need(CONTROL or a.said("log has been mended"), "the log is not mended")
     for turn in range(2):
         a.restart()
         a.ready()
-        ids += [a.send(b, b"after restart %d %d" % (turn, n)) for n in range(30)]
+        ids += [a.send(b, b"after restart %d %d" % (turn, n)) for n in range(100)]
     say("doctor exits", a.cli("doctor").returncode)
 
     a.stop()

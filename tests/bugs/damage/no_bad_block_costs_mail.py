@@ -80,8 +80,8 @@ def wrong_case(office, to, sent, name, at, kind, state):
             unfailed(office)
         if not within(lambda: office.try_send(to, b"repeated"), 30):
             return f"it takes no more mail: {office.last_words()}"
-        # Nine commits bring a checkpoint.
-        send(rng.choice([0, 1, 10]))
+        # 32 commits bring a checkpoint.
+        send(rng.choice([0, 1, 33]))
     for has_second_fault in False, True:
         rng.choice([office.stop, office.kill])()
         with (

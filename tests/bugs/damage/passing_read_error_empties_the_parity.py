@@ -39,7 +39,7 @@ def test():
     # A send with a short deadline is answered once all earlier mail is dated, so those rows then lie still.
     ids.append(a.send(b, b"dated", "&deadline_s=86400"))
     time.sleep(2)
-    ids += [a.send(b, b"earlier %d" % n) for n in range(30)]
+    ids += [a.send(b, b"earlier %d" % n) for n in range(100)]
     # Not just after a checkpoint, when a send would have to read `store.db`, and be refused.
     while True:
         before = (a.data / "store.db").stat().st_mtime_ns
@@ -49,11 +49,11 @@ def test():
             break
     if not CONTROL:
         flag.touch()
-    answers = [a.call("POST", f"/v1/messages?to={b}", b"meanwhile")[0] for _ in range(20)]
+    answers = [a.call("POST", f"/v1/messages?to={b}", b"meanwhile")[0] for _ in range(70)]
     flag.unlink(missing_ok=True)
     say("meanwhile:", answers)
     for turn in range(2):
-        ids += [a.send(b, b"later %d %d" % (turn, n)) for n in range(30)]
+        ids += [a.send(b, b"later %d %d" % (turn, n)) for n in range(100)]
         a.restart()
         a.ready()
     say("doctor exits", a.cli("doctor").returncode, "warnings of the parity:", a.said("parity"))

@@ -23,7 +23,7 @@ def test():
     # A send with a short deadline is answered once all earlier mail is dated, so those rows then lie still.
     ids.append(a.send(b, b"dated", "&deadline_s=86400"))
     time.sleep(3)
-    ids += [a.send(b, b"earlier %d" % n) for n in range(30)]
+    ids += [a.send(b, b"earlier %d" % n) for n in range(100)]
     # Not just after a checkpoint, when readers too would meet the bad page of the totals.
     while True:
         ids.append(a.send(b, b"one more"))
@@ -38,7 +38,7 @@ def test():
     for at in (TOTALS_AT, pages[len(pages) // 10]):
         zero_database(a, at, PAGE)
     if not CONTROL:
-        ids += filter(None, (a.try_send(b, b"later %d" % n) for n in range(30)))
+        ids += filter(None, (a.try_send(b, b"later %d" % n) for n in range(100)))
         a.stop()
     say(describe_parity(a))
     if not starts(a):

@@ -190,7 +190,7 @@ impl<'a> Life<'a> {
         });
     }
 
-    /// One message takes about as many commits as a checkpoint needs, so only some lives would have one.
+    /// One message takes fewer commits than a checkpoint needs.
     fn reach_a_checkpoint(&mut self) {
         let (victim, mut tries) = (self.case.victim, 0);
         eventually("the log is copied", || {

@@ -186,15 +186,18 @@ fn a_read_that_races_with_collecting_gets_nothing_rather_than_other_bytes() {
 
 #[test]
 fn checkpoints_keep_the_log_short() {
-    let (dir, mut store) = fresh();
-    for seq in 0..400 {
-        apply(&mut store, [deliver(seq)]);
-        if store.is_checkpoint_due() {
-            store.checkpoint().unwrap();
+    for (has_ballast, most_bytes) in [(true, 1 << 20), (false, 300 << 10)] {
+        let (dir, mut store) = fresh();
+        store.has_ballast = Some(has_ballast);
+        for seq in 0..400 {
+            apply(&mut store, [deliver(seq)]);
+            if store.is_checkpoint_due() {
+                store.checkpoint().unwrap();
+            }
         }
+        let log = dir.path().join(database::LOG_FILE).metadata().unwrap().len();
+        assert!(log < most_bytes, "{log}");
     }
-    let log = dir.path().join(database::LOG_FILE).metadata().unwrap().len();
-    assert!(log < 300 << 10, "{log}");
 }
 
 #[test]

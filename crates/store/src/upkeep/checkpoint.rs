@@ -1,9 +1,14 @@
 //! When the database's log is copied into it, and how a store commits while it has no other to copy from.
 
+use crate::database::wal;
 use crate::{Error, Result, Role, Store};
 
-/// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
-const COMMITS_TO_CHECKPOINT: u64 = 9;
+/// A checkpoint takes three syncs, and the next generation logs each of its pages whole. So many small commits make 1 MiB of
+/// WAL, which a start can rebuild in the room of the ballast.
+const COMMITS_TO_CHECKPOINT: u64 = 32;
+/// Where the logs must not grow: on a short disk, or once the WAL has so many bytes.
+const FEWEST_COMMITS_TO_CHECKPOINT: u64 = 9;
+const LONG_WAL_BYTES: u64 = 8 << 20;
 
 impl Store {
     /// A member is so from when its last companion begins to leave.
@@ -34,7 +39,12 @@ impl Store {
         if matches!(self.role, Role::Replica { member, .. } if !self.is_alone() && !self.members.is_full(member)) {
             return self.totals.commits > self.checkpointed && self.db.has_long_log();
         }
-        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
+        let commits = self.totals.commits.saturating_sub(self.checkpointed);
+        let must_not_grow = || {
+            let is_long = self.db.log_frames().map_or(true, |frames| wal::offset_of(frames) >= LONG_WAL_BYTES);
+            is_long || self.has_ballast == Some(false) || !self.is_alone()
+        };
+        commits >= COMMITS_TO_CHECKPOINT || commits >= FEWEST_COMMITS_TO_CHECKPOINT && must_not_grow()
     }
 
     /// Whether the loss of the database's log would be that of a commit.

@@ -1,7 +1,8 @@
 //! The file `versions` carries what [`Written`](super::Written) knows of the database's pages over a restart.
 //!
 //! It gains a record each time that the log starts afresh, which says what the database then has. Its records form
-//! a chain, and count only up to one that names the present log. Each is durable before the redo log gives up those pages.
+//! a chain, and count only up to one that names the present log. Each is synced beside its log's first flush.
+//! A start that finds none for the present log asks the parity.
 
 use crate::cipher::encode;
 use crate::database::{
@@ -10,8 +11,10 @@ use crate::database::{
 };
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread::{self, JoinHandle};
 
 pub const FILE: &str = "versions";
 /// The file begins again once it is this much longer than twice its first record.
@@ -26,6 +29,8 @@ pub struct End {
     offset: u64,
     limit: u64,
     chain: u32,
+    /// An office that is mostly idle begins a log for each message, which need not wait for this.
+    syncing: Option<JoinHandle<io::Result<()>>>,
 }
 
 fn chained(chain: u32, record: &[u8]) -> u32 {
@@ -36,20 +41,32 @@ fn chained(chain: u32, record: &[u8]) -> u32 {
 
 impl End {
     /// If so the next record must have every page, and else those that have changed.
-    pub fn begins_afresh(&self) -> bool {
+    pub fn begins_afresh(&mut self) -> bool {
+        if self.syncing.take().is_some_and(|syncing| !matches!(syncing.join(), Ok(Ok(())))) {
+            self.offset = self.limit;
+        }
         self.offset >= self.limit
     }
 
     pub fn append(&mut self, dir: &Path, salt: Salt, versions: &Versions) {
         let mut record = encode(&(salt, versions));
         if self.begins_afresh() {
-            *self = Self { limit: 2 * record.len() as u64 + SLACK_BYTES, ..Self::default() };
+            (self.offset, self.limit, self.chain) = (0, 2 * record.len() as u64 + SLACK_BYTES, 0);
         }
         self.chain = chained(self.chain, &record);
         record.extend(self.chain.to_le_bytes());
-        let written = database::open_private(&dir.join(FILE))
-            .and_then(|file| file.write_all_at(&record, self.offset).and_then(|()| file.sync_data()));
-        self.offset = if written.is_ok() { self.offset + record.len() as u64 } else { self.limit };
+        let written = database::open_private(&dir.join(FILE)).and_then(|file| {
+            file.write_all_at(&record, self.offset)?;
+            thread::Builder::new().name("store-versions".into()).spawn(move || file.sync_data())
+        });
+        self.syncing = written.ok();
+        self.offset = if self.syncing.is_some() { self.offset + record.len() as u64 } else { self.limit };
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        let _ = self.syncing.take().map(JoinHandle::join);
     }
 }
 

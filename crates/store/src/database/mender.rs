@@ -7,7 +7,7 @@ use super::commit_count::Standing;
 use super::pages::{FRAME_BYTES, Failure, LOG_HEADER_BYTES, Outcome, Page, VERSIONS_FILE, Written};
 use super::parity::{Image, Parity};
 use super::redo::Redo;
-use super::wal::{self, FrameBytes, Wal};
+use super::wal::{self, Commits, FrameBytes, Wal};
 use crate::content::write_behind::PendingSync;
 use crate::{Result, database};
 use parking_lot::Mutex;
@@ -22,7 +22,9 @@ static MENDERS: Mutex<BTreeMap<PathBuf, Weak<Mender>>> = Mutex::new(BTreeMap::ne
 
 pub struct Mender {
     checksum_key: u32,
-    files: Mutex<Box<Files>>,
+    files: Mutex<Files>,
+    /// Taken before `files`. A member's commits go on while it takes in a flush.
+    parity: Mutex<Box<Parity>>,
     /// Held through a flush, and taken before `files`. A member's commits go on meanwhile.
     flushing: Mutex<()>,
     content_sync: Mutex<Option<PendingSync>>,
@@ -34,7 +36,6 @@ pub struct Mender {
 struct Files {
     wal: Wal,
     redo: Redo,
-    parity: Parity,
 }
 
 impl Mender {
@@ -60,8 +61,8 @@ impl Mender {
         let image = Image::open(&dir)?.knowing(Written::of(&dir, Some(checksum_key)));
         let parity = Parity::open(&dir, image, checksum_key, wal.commits());
         let (flushing, content_sync, is_alone, mends_reads) = Default::default();
-        let files = Mutex::new(Box::new(Files { wal, redo, parity }));
-        let mender = Arc::new(Self { checksum_key, files, flushing, content_sync, is_alone, mends_reads });
+        let (files, parity) = (Mutex::new(Files { wal, redo }), Mutex::new(Box::new(parity)));
+        let mender = Arc::new(Self { checksum_key, files, parity, flushing, content_sync, is_alone, mends_reads });
         let mut menders = MENDERS.lock();
         menders.retain(|_, mender| mender.strong_count() > 0);
         menders.insert(dir, Arc::downgrade(&mender));
@@ -79,7 +80,7 @@ impl Mender {
 
     /// Those of the schema and the keyring, if they are sound.
     pub fn first_pages(&self) -> Option<[Page; 2]> {
-        self.files.lock().parity.first_pages()
+        self.parity.lock().first_pages()
     }
 
     /// A member with company copies another's database if it can, since its commits would wait while it mends.
@@ -94,8 +95,9 @@ impl Mender {
 
     /// `bytes` are the WAL's header, or whole frames. At its start, anything but a header empties it.
     pub fn write_wal(&self, bytes: &[u8], offset: u64, write: impl FnOnce(&[u8]) -> Outcome) -> Outcome {
-        let Files { wal, redo, parity } = &mut **self.files.lock();
-        if offset == 0 {
+        let parity = (offset == 0).then(|| self.parity.lock());
+        let Files { wal, redo } = &mut *self.files.lock();
+        if let Some(mut parity) = parity {
             parity.end_generation(wal.commits());
             wal.begin_generation(bytes.try_into().unwrap_or_default());
             redo.begin_generation(wal);
@@ -115,7 +117,7 @@ impl Mender {
     pub fn flush(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
         let flush = {
-            let Files { wal, redo, .. } = &mut **self.files.lock();
+            let Files { wal, redo } = &mut *self.files.lock();
             redo.begin_flush(wal)
         };
         let Some(flush) = flush else { return Ok(()) };
@@ -132,14 +134,14 @@ impl Mender {
 
     /// SQLite rolls back a commit whose flush has failed.
     pub fn forget_last_commit(&self) {
-        let Files { wal, redo, .. } = &mut **self.files.lock();
+        let Files { wal, redo } = &mut *self.files.lock();
         wal.forget_last_commit();
         redo.may_have_failed_commit = true;
     }
 
     /// Takes a commit whose flush has failed out of both files, and needs no room for that. No other is whole in either.
     pub fn cut_failed_commit(&self) -> Result<()> {
-        let Files { wal, redo, .. } = &mut **self.files.lock();
+        let Files { wal, redo } = &mut *self.files.lock();
         if redo.may_have_failed_commit {
             wal.file.set_len(wal.file.metadata()?.len().min(wal::offset_of(wal.committed().len() as u64)))?;
             wal.file.sync_all()?;
@@ -151,24 +153,33 @@ impl Mender {
     /// Beyond the last commit, both files have the pages of earlier generations.
     pub fn zero_unused(&self) -> Result<()> {
         self.flush()?;
-        let Files { wal, redo, .. } = &**self.files.lock();
+        let Files { wal, redo } = &*self.files.lock();
         wal::zero_from(&wal.file, wal::offset_of(wal.committed().len() as u64))?;
         Ok(redo.zero_unused()?)
     }
 
     pub fn standing(&self) -> Standing {
-        let Files { redo, parity, .. } = &**self.files.lock();
-        Standing { position: redo.position, parity_turn: parity.turn_if_current() }
+        let parity = self.parity.lock();
+        Standing { position: self.files.lock().redo.position, parity_turn: parity.turn_if_current() }
     }
 
     /// Has the parity take in all that has been flushed. A checkpoint after a failure would leave it behind.
     pub fn cover(&self) -> Result<()> {
-        let Files { wal, redo, parity } = &mut **self.files.lock();
-        Ok(parity.cover(redo.flushed(wal), || redo.mend(wal))?)
+        let mut parity = self.parity.lock();
+        let (salt, frames) = {
+            let Files { wal, redo } = &*self.files.lock();
+            (wal.salt(), redo.flushed(wal).to_vec())
+        };
+        Ok(parity.cover(Commits { salt, frames: &frames }, || self.mend_wal())?)
+    }
+
+    fn mend_wal(&self) -> io::Result<()> {
+        let Files { wal, redo } = &*self.files.lock();
+        redo.mend(wal)
     }
 
     pub fn note_copied(&self, number: u32) {
-        self.files.lock().parity.note_copied(number);
+        self.parity.lock().note_copied(number);
     }
 
     /// For a connection that has failed to open. Says whether to try again.
@@ -182,8 +193,8 @@ impl Mender {
         if key != self.checksum_key || !self.mends_reads.load(Relaxed) {
             return Ok(false);
         }
-        let Files { wal, redo, parity } = &mut **self.files.lock();
-        redo.mend(wal)?;
+        let mut parity = self.parity.lock();
+        self.mend_wal()?;
         parity.mend_page(number).map(|()| true)
     }
 
@@ -192,7 +203,7 @@ impl Mender {
         if key != self.checksum_key || !self.mends_reads.load(Relaxed) {
             return Ok(None);
         }
-        let Files { wal, redo, .. } = &**self.files.lock();
+        let Files { wal, redo } = &*self.files.lock();
         redo.frame(wal, (offset - LOG_HEADER_BYTES) / FRAME_BYTES as u64)
     }
 }

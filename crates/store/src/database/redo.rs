@@ -13,7 +13,7 @@ pub use restore::{drop_count_if_gone, restore};
 use super::commit_count;
 use super::pages::PAGE_BYTES;
 use super::parity::WITNESS_PAGE;
-use super::wal::{self, Commits, FrameBytes, Header, Salt, Wal};
+use super::wal::{self, Frame, FrameBytes, Header, Salt, Wal};
 use crate::database;
 use blocks::{Generation, Group, Groups};
 use changes::{Bases, Change};
@@ -191,8 +191,8 @@ impl Redo {
         self.unflushed.push(self.bases.encode(at, frame));
     }
 
-    pub fn flushed<'a>(&self, wal: &'a Wal) -> Commits<'a> {
-        Commits { salt: wal.salt(), frames: &wal.committed()[..self.frames as usize] }
+    pub fn flushed<'a>(&self, wal: &'a Wal) -> &'a [Frame] {
+        &wal.committed()[..self.frames as usize]
     }
 
     /// `None` if all commits are durable.

@@ -99,16 +99,20 @@ impl Redo {
         let known = [groups.generation(), counted.map(|it| it.generation)];
         let number = known.into_iter().flatten().map(|generation| generation.number + 1).max().unwrap_or(0);
         let generation = Generation { number, salt: wal.salt(), checksum_key };
-        let (committed, mut frames, mut end) = (wal.committed(), 0, 0);
+        let (committed, mut frames, mut end, mut has_more) = (wal.committed(), 0, 0, false);
         if committed.is_empty() && known[0].is_some() {
             // What is left of the last generation has holes, or the WAL would have its commits.
             wal::unless_full(wal::zero_from(&file, 0), || file.set_len(0).and_then(|()| file.sync_all()))?;
         } else if known[0].is_some_and(|logged| logged.is_same_life(generation)) {
             let counted = counted.filter(|it| it.generation.is_same_life(generation));
             let counted_frames = counted.map_or(0, |it| it.frames).min(committed.len() as u64);
-            Replay::new(&wal.file).groups(&groups, counted_frames, |frame| {
+            Replay::new(&wal.file).groups(&groups, u64::MAX, |frame| {
+                has_more |= frame.at >= committed.len() as u64;
                 let is_durable = frame.protected_in.zip(counted).is_some_and(|(it, counted)| it <= counted.generation);
-                let is_next = frame.at == frames && is_durable && committed[frames as usize].is(frame.bytes);
+                let is_next = frame.at == frames
+                    && frames < counted_frames
+                    && is_durable
+                    && committed[frames as usize].is(frame.bytes);
                 frames += u64::from(is_next);
                 Ok(())
             })?;
@@ -129,11 +133,25 @@ impl Redo {
             position: None,
             may_have_failed_commit: false,
         };
+        if has_more {
+            wal::unless_full(redo.void_the_rest(wal), || Ok(()))?;
+        }
         for at in frames..redo.inherited {
             redo.add(at, &wal.read_frame(at)?.ok_or_else(wal::unsteady)?);
         }
         redo.position = (frames > 0 && redo.unflushed.is_empty()).then(|| redo.position_after(wal));
         Ok(redo)
+    }
+
+    /// What the start has not taken, such as a commit that it has undone, must not come back at the next.
+    fn void_the_rest(&mut self, wal: &Wal) -> io::Result<()> {
+        let (generation, first, len) = (self.generation, self.inherited as u32, wal.header.len() as u32);
+        let blocks = Group { generation, number: self.next_group, first, len, is_copy: false }.encode(&wal.header);
+        self.next_group += 1;
+        self.file.write_all_at(&blocks, self.end).and_then(|()| self.file.sync_data())?;
+        self.end += blocks.len() as u64;
+        self.len = self.len.max(self.end);
+        Ok(())
     }
 
     /// For a start that has no room for its flush. The WAL then has the only durable copy of what that would have written.

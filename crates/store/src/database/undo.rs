@@ -1,4 +1,4 @@
-//! Takes the last commit out of a stopped store's WAL. The redo log has it until the start that follows writes that anew,
+//! Takes the last commit out of a stopped store's WAL. The redo log has it until the start that follows voids it there,
 //! so a start that is cut off meets it again.
 
 use super::pages::FRAME_HEADER_BYTES;

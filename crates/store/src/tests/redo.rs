@@ -169,6 +169,18 @@ fn a_start_makes_durable_again_all_that_was_not_counted() {
 }
 
 #[test]
+fn a_commit_that_a_start_has_undone_does_not_come_back_from_the_redo_log() {
+    let moments = moments();
+    let (before, killed) = (&moments[COMMITTED - 1], &moments[COMMITTED]);
+    let dir = killed.with(commit_count::FILE, before.file(commit_count::FILE)).damaged(|_| ());
+    database::undo::undo_last_commit(dir.path()).unwrap();
+    let db = Database::unlock(database::connect(dir.path()).unwrap(), &KEY).unwrap();
+    let mender = Mender::register(dir.path(), &db).unwrap();
+    drop((db, mender));
+    before.assert_whole(&dir, ());
+}
+
+#[test]
 fn a_wal_that_gives_nothing_back_while_the_store_runs_costs_nothing() {
     let (dir, mut store, _) = filled(20);
     let (rows, wal) = (all_rows(&store), database::open_private(&dir.path().join(WAL)).unwrap());

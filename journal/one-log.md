@@ -30,8 +30,8 @@ SQLite's WAL was the only record of the last commits, and was guarded from outsi
 - A frame that the WAL fails to give is replayed from `redo` and memory, and handed to SQLite. The WAL is then written again in whole blocks, which depend on no read of it.
 - Room in `redo` is taken before a frame goes to the WAL, so a flush needs none.
 - `commits` is synced after the flush, as before. It now also says where the flush ended.
-- `versions` is synced once in a generation, in place of SQLite's sync of the WAL's header. If it does not know the present generation, a start reads the whole database and holds it against the parity's hash of all pages' versions. That is evidence only if `commits` says that the parity was up to date, and no checkpoint has passed it since.
-- **A start** takes the latest generation that `redo` or `commits` knows, and lays its blocks over the WAL. What the WAL has beyond them stays if it is sound. If that falls short of the count, and `store.db` has the counted commit itself, the WAL is emptied. Then the WAL is synced, and the start **appends** to `redo` a copy of each frame that may not be durable there: from the first that is uncounted, missing, or in a group that lacks a block. So nothing is acted on that only the kernel's cache has, and no block that holds a commit is written over. A copy voids no earlier group, so a torn one costs nothing.
+- `versions` is synced once in a generation, beside its first flush. If it does not know the present generation, a start reads the whole database and holds it against the parity's hash of all pages' versions. That is evidence only if `commits` says that the parity was up to date, and no checkpoint has passed it since.
+- **A start** takes the latest generation that `redo` or `commits` knows, and lays its blocks over the WAL. What the WAL has beyond them stays if it is sound. If that falls short of the count, and `store.db` has the counted commit itself, the WAL is emptied. Then the WAL is synced, and the start **appends** to `redo` a copy of each frame that may not be durable there: from the first that is uncounted, missing, or in a group that lacks a block. So nothing is acted on that only the kernel's cache has, and no block that holds a commit is written over. A copy voids no earlier group, so a torn one costs nothing. What `redo` has beyond the commits that the start takes is voided by an empty group.
 
 ### Why a start appends
 

@@ -135,7 +135,7 @@ The lab's clients were late too, so those waits say little. 0.7's worse run is n
 | three members, on disk: read a second | 11,766; 12,843; 13,923 | **9,960; 5,717; 11,242** |
 | their CPU a note read, µs | 663; 577; 531 | 652; 1,090; 627 |
 
-- **On a disk, 0.8's members read 15, 55 and 19% less than 0.7's,** and the ranges do not overlap. They now write each page twice, and checkpoint a WAL of half the size. Either may be the cause, and neither was traced.
+- **On a disk, 0.8's members read 15, 55 and 19% less than 0.7's,** and the ranges do not overlap. They now write each page twice, and checkpoint a WAL of half the size. [A later trace](bytes-written.md#saturated-members) shows both.
 - Without members, 0.8 read 11% less in the two later pairs, and 25% more in the first, where 0.7 had the busy host.
 - Each turn of 0.8 began with two runs of the mission. 0.7's first began with one, and its others with none. That may count against 0.8 in all rows.
 - **A wrong guess: that memory flatters members.** In both versions they read three to eleven times more on a disk. In memory they use as many cores or more for far fewer notes, so the work is wasted and not waited for.
@@ -145,7 +145,7 @@ The lab's clients were late too, so those waits say little. 0.7's worse run is n
 
 1. **Members under overload.** Find what takes 6 to 9 ms a note in memory and 0.6 on a disk, and then what 0.8 lost on a disk. It is the largest gap that the shared machine does not explain.
 2. **Detours and round trips, for the median.** It is the only mark beyond twice the limit, and nodes are idle, so less computing gains little. Split the 80 ms first. Two messages in five are first contacts in so short a run, so an hour's run should come before any change.
-3. **What headquarters writes and syncs.** The network writes about 700 KB for a message of 96 KB. [Logging changed bytes alone](one-log.md#what-it-costs) and [syncs off the path](one-log.md#what-is-left) are the next steps. Give headquarters a disk of its own to measure them.
+3. **What headquarters writes and syncs.** The network writes about 700 KB for a message of 96 KB. [Logging changed bytes alone](bytes-written.md) and [syncs off the path](one-log.md#what-is-left) are the next steps. Give headquarters a disk of its own to measure them.
 4. **Not p99.** It is within 2 to 4% of the ideal sender's. Only fewer bytes on the uplink shorten it, and [key ahead has taken what is cheap there](figures-field.md#the-slowest-hundredth).
 
 Loads beyond twice the mission need more machines, which these runs did not have.

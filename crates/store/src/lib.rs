@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
 //! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
-//! | `redo` | The pages that commits have written since the last checkpoint. SQLite's `store.db-wal` is derived from it |
+//! | `redo` | What commits have changed in pages since the last checkpoint. SQLite's `store.db-wal` is derived from it |
 //! | `commits` | The number of the last commit, which exposes a log that has lost its end |
 //! | `parity` | Sums over the database's pages, which give back bad ones |
 //! | `versions` | The checksums of the pages that were written last, which expose a dropped write |

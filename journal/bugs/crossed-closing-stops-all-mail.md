@@ -21,3 +21,8 @@ jammers among them are confirmed. A closing that a quorum of honest relays holds
 It now covers only the key that was in force. By the code, a reopening by `attest-stopped` had the same fault.
 
 **Tests.** `rotations/crossed_closing_stops_all_mail.py`, `a_closing_that_half_of_the_relays_refuse_stops_no_mail`, `a_retired_key_gets_past_no_closing_that_a_quorum_holds`
+
+## The pause was too short
+
+An answer of the anchor confirms a relay for 30 s. So if the anchor and half of the operators went together, refusers could stay confirmed for 12 s longer than a relay that had the closing, which then gave it up, and a second followed.
+The last test above met that once relays' starts took a little longer: most then asked the anchor, and one did not. It failed with each of a dozen timings. The pause is now 34 s, which outlasts that answer and a round of pings. Mail that a crossed closing stops waits that much longer.

@@ -30,9 +30,11 @@ impl Links {
         self.closing.blocked_since = since.filter(|_| self.is_blocked_by_refusers(now));
     }
 
-    /// Syncs keep bringing the refusers' revocation. The pause lets a node find witnesses other than jammers.
+    /// Syncs keep bringing the refusers' revocation. The pause lets a node find witnesses other than jammers. It
+    /// outlasts an answer that the anchor gave before it went, by which refusers may be confirmed in an outage.
     pub(super) fn reopen_if_blocked(&mut self, now: Time, update: &Update) {
-        let has_lasted = self.closing.blocked_since.is_some_and(|since| now >= since + self.tuning().cut_off());
+        let pause = self.tuning().anchor_life() + self.tuning().upkeep_pause;
+        let has_lasted = self.closing.blocked_since.is_some_and(|since| now >= since + pause);
         if has_lasted && self.is_blocked_by_refusers(now) {
             self.notices.extend(self.roster.reopen_for(update).map(Notice::RosterUpdated));
         }

@@ -3,6 +3,7 @@
 //! Each direction has its own pings and its own [`controller`]. Pings cross a proxy, where the kernel's counters would
 //! describe only the near side.
 
+mod comeback;
 mod controller;
 mod downlink;
 mod handshakes;
@@ -120,9 +121,21 @@ impl RateEstimator {
     }
 
     pub fn on_turn(&mut self, now: Time, due: Time) {
+        self.forget_pings_if_stalled(now);
+        self.uplink.come_back(now, self.jammers, &self.tuning);
+        self.downlink.come_back(now, self.jammers, &self.tuning);
         let jitter = self.host.on_turn(now, due, self.memory, &self.tuning);
         self.uplink.set_host_jitter(jitter);
         self.downlink.set_host_jitter(jitter);
+    }
+
+    /// Pongs that waited for this office are read late and in no order, which says nothing of the link.
+    fn forget_pings_if_stalled(&mut self, now: Time) {
+        if self.host.has_stood_still(now, &self.tuning) {
+            self.uplink.forget_probes();
+            self.downlink.forget_probes();
+            self.loss.forget_pings();
+        }
     }
 
     /// Only for the burst of handshakes at a start.
@@ -139,7 +152,7 @@ impl RateEstimator {
     }
 
     pub fn on_received(&mut self, now: Time, bytes: usize) {
-        self.downlink.on_received(now, bytes, &self.tuning);
+        self.downlink.on_received(now, bytes, self.uplink.sent(), self.jammers, &self.tuning);
         self.lags.on_frame(now, self.tuning.longest_delay / 2);
         // One lost packet holds up one pong.
         if let Some((due, 2..)) = self.awaited.take()
@@ -201,6 +214,7 @@ impl RateEstimator {
 
     /// For the answer to any ping, which took `lag` longer than is usual for its link.
     pub fn on_pong(&mut self, now: Time, slot: Slot, pinged_at: Time, lag: Time) {
+        self.forget_pings_if_stalled(now);
         self.lags.on_pong(slot, pinged_at, lag, self.jammers);
         self.loss.on_pong(slot, pinged_at, lag, self.jammers);
         // A round trip crosses both directions, so a queue is laid at the door of the one that is busy.

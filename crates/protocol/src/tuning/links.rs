@@ -196,6 +196,11 @@ pub struct RateTuning {
     pub loss_percent: u32,
     /// With this share of a rate delivered, the link is keeping up with it.
     pub in_use_percent: u32,
+    /// Frames that arrive closer together than this do not show that a downlink has slowed. They may be waiting for a
+    /// processor, and the window of work bounds their queue either way.
+    pub dense_frames_gap: Time,
+    /// A rate that fell and is not the limit returns after this long: at first, and where returns keep failing.
+    pub comeback: [Time; 2],
 }
 
 impl Default for RateTuning {
@@ -214,6 +219,8 @@ impl Default for RateTuning {
             steepest_fall: 4,
             loss_percent: 70,
             in_use_percent: 93,
+            dense_frames_gap: Time::from_micros(500),
+            comeback: [seconds(3), seconds(600)],
         }
     }
 }

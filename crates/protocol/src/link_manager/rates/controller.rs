@@ -5,6 +5,7 @@
 //! would take to drain. Delay that outlasts that is someone else's, and is no reason to send less. So delay alone never
 //! lowers what is proven. Only a link that fails to deliver it, round after round, does.
 
+use super::comeback::{Comeback, Course};
 use crate::Time;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::tuning::RateTuning;
@@ -15,6 +16,7 @@ pub(super) const DOUBLE: u32 = 100;
 pub(super) const FRAME_BYTES: usize = 16 << 10;
 /// A queue that stays while this part of the link is left to it is not just that of a link that has slowed a little.
 const DECISIVE_SPARE: f32 = 0.3;
+const MOST_SPARE: f32 = 0.5;
 /// The rounds in which a link must fall short before it is taken to have slowed.
 const SHORTFALLS: usize = 3;
 
@@ -68,6 +70,9 @@ pub(super) struct Controller {
     host_jitter: Time,
     draining: Option<Draining>,
     has_measured: bool,
+    /// The most that the link has ever been proven to deliver.
+    best_kbit_s: u32,
+    comeback: Comeback,
 }
 
 impl Controller {
@@ -85,6 +90,8 @@ impl Controller {
             host_jitter: Time::ZERO,
             draining: None,
             has_measured: false,
+            best_kbit_s: 0,
+            comeback: Comeback::default(),
         }
     }
 
@@ -161,19 +168,72 @@ impl Controller {
     }
 
     pub fn on_round(&mut self, now: Time, seen: Observation, tuning: &RateTuning) {
-        let before = self.kbit_s;
+        let before = self.course();
+        self.best_kbit_s = self.best_kbit_s.max(self.proven_kbit_s);
         // Another flow's queue rises and falls, and only its absence empties it.
         if seen.delay < self.standing_delay / 3 {
             self.standing_delay = seen.delay;
         }
-        if seen.delay <= self.most_delay(tuning) {
+        let is_clear = seen.delay <= self.most_delay(tuning);
+        if is_clear {
             self.on_clear(seen, tuning);
         } else if seen.is_to_blame {
             self.on_congested(now, self.weigh_loss(seen, tuning), tuning);
         }
         let most = self.declared_kbit_s.unwrap_or(u32::MAX);
         self.kbit_s = self.kbit_s.map(|kbit_s| kbit_s.max(tuning.least_kbit_s).min(most));
-        self.has_measured |= self.kbit_s != before;
+        self.has_measured |= self.kbit_s != before.kbit_s;
+        if is_clear {
+            self.comeback.on_clear(seen.delivered_kbit_s, self.kbit_s);
+        } else if self.kbit_s.unwrap_or(u32::MAX) < before.kbit_s.unwrap_or(u32::MAX) {
+            self.note_fall(now, before, seen, tuning);
+        }
+        if !is_clear || seen.is_limit || self.kbit_s != before.kbit_s {
+            self.comeback.put_off();
+        }
+    }
+
+    fn course(&self) -> Course {
+        Course { kbit_s: self.kbit_s, failed_kbit_s: self.failed_kbit_s, rise_percent: self.rise_percent }
+    }
+
+    fn note_fall(&mut self, now: Time, from: Course, seen: Observation, tuning: &RateTuning) {
+        let was_tried = seen.is_limit || seen.is_saturated;
+        self.comeback.on_fall(now, from, tuning);
+        // The best of an office that has had little to send is no limit of its link.
+        let least = from.kbit_s.unwrap_or(tuning.fast_kbit_s) / if was_tried { tuning.steepest_fall } else { 2 };
+        let is_at_best = seen.delivered_kbit_s >= percent_of(self.best_kbit_s, tuning.in_use_percent).max(least);
+        if is_at_best && self.declared_kbit_s.is_none() {
+            let kbit_s = percent_of(self.best_kbit_s.max(self.proven_kbit_s), tuning.in_use_percent);
+            self.comeback.on_limit_found(Course { kbit_s: self.kbit_s.max(Some(kbit_s)), ..self.course() });
+        }
+    }
+
+    /// The link is full, and carries only this. A round would not say so until its queue had drained.
+    pub fn on_collapse(&mut self, now: Time, carried_kbit_s: u32, tuning: &RateTuning) {
+        let carried_kbit_s = carried_kbit_s.max(tuning.least_kbit_s * 2);
+        self.comeback.on_fall(now, self.course(), tuning);
+        self.drain(now, carried_kbit_s, MOST_SPARE);
+        // Frames that wait for TCP's resends are not counted, so it may carry several times as much.
+        (self.proven_kbit_s, self.failed_kbit_s, self.rise_percent) = (carried_kbit_s, 0, DOUBLE / 8);
+        self.shortfalls.clear();
+        self.has_measured = true;
+    }
+
+    /// Returns whether the rate has come back from a fall. `bytes` have crossed the link since the start.
+    pub fn come_back(&mut self, now: Time, bytes: u64, overdue: impl FnOnce() -> Time, tuning: &RateTuning) -> bool {
+        if self.comeback.is_awaited() && overdue() > self.most_delay(tuning) {
+            self.comeback.put_off();
+        }
+        let is_shared = self.standing_delay > tuning.long_queue;
+        let Some(usual) = self.kbit_s.and_then(|kbit_s| self.comeback.take(now, bytes, kbit_s, is_shared, tuning))
+        else {
+            return false;
+        };
+        Course { kbit_s: self.kbit_s, failed_kbit_s: self.failed_kbit_s, rise_percent: self.rise_percent } = usual;
+        self.draining = None;
+        self.shortfalls.clear();
+        true
     }
 
     /// Pongs that waited for a resend say nothing of how much was too much, so the rate falls by steps. Loss that goes
@@ -289,7 +349,7 @@ impl Controller {
     fn spare_for(&self, seen: Observation, tuning: &RateTuning) -> f32 {
         let queue = if seen.is_lossy { Time::ZERO } else { seen.delay.saturating_sub(self.standing_delay) };
         let round = time_to_send(FRAME_BYTES * 8, self.kbit_s.unwrap_or(u32::MAX).max(seen.delivered_kbit_s));
-        queue.div_duration_f32(tuning.longest_delay.max(round)).clamp(0.1, 0.5)
+        queue.div_duration_f32(tuning.longest_delay.max(round)).clamp(0.1, MOST_SPARE)
     }
 
     fn suspect(&self, now: Time) -> Draining {

@@ -17,24 +17,41 @@ struct Meter {
     since: (Time, u64),
     /// The last whole measure since arrivals paused, and when it began.
     last: Option<(u32, Time)>,
+    /// Of the present measure.
+    frames: u32,
+    /// The last measure had so many frames that they may have waited for this office, and not for its link.
+    was_dense: bool,
 }
 
 impl Meter {
     /// A gap longer than `pause` begins the measure again. Returns a measure that has just ended, and how long it took.
     fn note(&mut self, now: Time, bytes: usize, pause: Time, tuning: &RateTuning) -> Option<(u32, Time)> {
-        self.received += bytes as u64;
+        (self.received, self.frames) = (self.received + bytes as u64, self.frames.saturating_add(1));
         if now > std::mem::replace(&mut self.received_at, now) + pause {
-            (self.since, self.last) = ((now, self.received), None);
+            (self.since, self.last, self.frames) = ((now, self.received), None, 0);
         }
         let (since, before) = self.since;
         if self.received - before >= 6 * FRAME_BYTES as u64 && now >= since + tuning.meter_time() {
             let rate = kbit_s(self.received - before, now - since);
+            self.was_dense = now - since < tuning.dense_frames_gap * std::mem::take(&mut self.frames);
             (self.since, self.last) = ((now, self.received), Some((rate, since)));
             return Some((rate, now - since));
         }
         None
     }
 }
+
+/// What has come since the link was last busy.
+#[derive(Clone, Copy)]
+struct Slump {
+    /// The bytes that had been sent and received by then.
+    since: (u64, u64),
+    /// In a row, each far short of the proven rate.
+    short_measures: u32,
+}
+
+/// In measures. Pongs behind a queue are overdue well before.
+const LONGEST_SLUMP: u32 = 12;
 
 pub(super) struct Downlink {
     controller: Controller,
@@ -50,6 +67,8 @@ pub(super) struct Downlink {
     late_at: Time,
     /// Since when rounds have been late with no sign of their queue draining, and the longest delay among them.
     late_since: Option<(Time, Time)>,
+    /// Since half of the proven rate last arrived, unless arrivals have paused.
+    slump: Option<Slump>,
 }
 
 impl Downlink {
@@ -65,6 +84,7 @@ impl Downlink {
             queue: Default::default(),
             late_at: Time::ZERO,
             late_since: None,
+            slump: None,
         }
     }
 
@@ -100,7 +120,8 @@ impl Downlink {
         self.controller.guess(proven_kbit_s, Some(kbit_s).filter(|kbit_s| *kbit_s < tuning.fast_kbit_s), rise);
     }
 
-    pub fn on_received(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
+    /// `sent` counts the uplink's bytes.
+    pub fn on_received(&mut self, now: Time, bytes: usize, sent: u64, jammers: usize, tuning: &RateTuning) {
         // Peers that keep to a very low rate leave seconds between shares. If those were pauses, it could never rise.
         let gap = self.controller.kbit_s().map_or(Time::ZERO, |kbit_s| time_to_send(FRAME_BYTES * 2, kbit_s));
         let measure = self.meter.note(now, bytes, tuning.longest_delay.max(gap), tuning);
@@ -112,6 +133,45 @@ impl Downlink {
         {
             self.controller.note_delivered((arrived / 6 * 5).min(rate.saturating_mul(2)), tuning);
         }
+        self.follow_slump(now, measure.map(|(arrived, _)| arrived), sent, jammers, tuning);
+    }
+
+    /// A busy link that slows sharply has many seconds of shares queued before the next round's pongs. Meanwhile peers
+    /// would be granted more at the old rate. So pongs that are overdue while a trickle goes on arriving must do.
+    fn follow_slump(&mut self, now: Time, measure: Option<u32>, sent: u64, jammers: usize, tuning: &RateTuning) {
+        let usual_kbit_s = self.controller.proven_kbit_s().min(self.controller.kbit_s().unwrap_or(u32::MAX));
+        if measure.is_some_and(|arrived| arrived >= usual_kbit_s / 2) {
+            self.slump = Some(Slump { since: (sent, self.meter.received), short_measures: 0 });
+        }
+        self.slump.take_if(|_| self.meter.last.is_none());
+        let (Some(slump), Some((arriving_kbit_s, _))) = (&mut self.slump, self.meter.last) else { return };
+        let is_far_short = arriving_kbit_s < usual_kbit_s / tuning.steepest_fall;
+        slump.short_measures = if is_far_short { slump.short_measures + u32::from(measure.is_some()) } else { 0 };
+        // The first measure may span a short cut.
+        if slump.short_measures < 2 {
+            return;
+        }
+        let (sent_before, received_before) = slump.since;
+        let is_uplink_quiet = sent - sent_before <= (self.meter.received - received_before) / 2;
+        let overdue = self.controller.own_part_of(self.probes.overdue_by(now, jammers));
+        if overdue > tuning.longest_delay && is_uplink_quiet && !self.meter.was_dense {
+            self.controller.on_collapse(now, arriving_kbit_s, tuning);
+            (self.changed_at, self.arriving_before_kbit_s) = (now, arriving_kbit_s);
+            (self.queue, self.slump) = ((overdue, now), None);
+        }
+        // Mail that has merely thinned out must not be taken for a slump by the next fault.
+        self.slump.take_if(|slump| slump.short_measures > LONGEST_SLUMP);
+    }
+
+    pub fn come_back(&mut self, now: Time, jammers: usize, tuning: &RateTuning) {
+        if self.controller.come_back(now, self.meter.received, || self.probes.overdue_by(now, jammers), tuning) {
+            self.changed_at = now;
+        }
+    }
+
+    pub fn forget_probes(&mut self) {
+        self.probes.forget();
+        (self.late_since, self.slump) = (None, None);
     }
 
     /// Pings are spaced by bytes. On a link that has slowed sharply, one round would then take many seconds.
@@ -179,7 +239,10 @@ impl Downlink {
                     && !is_recovering
                     && !(is_late && (is_exceeded || self.controller.is_as_declared())),
                 // Pongs that come out of turn have not been in one queue.
-                is_saturated: !round.is_lossy && (has_lasted && is_fresh || is_late && self.controller.is_on_trial()),
+                // A full processor reads fewer bytes the less it grants, since asks then take the place of shares.
+                is_saturated: !round.is_lossy
+                    && !self.meter.was_dense
+                    && (has_lasted && is_fresh || is_late && self.controller.is_on_trial()),
                 is_lossy: false,
                 is_far_below: false,
                 is_to_blame: is_confirmed && is_uplink_quiet
@@ -201,7 +264,7 @@ mod tests {
     fn shares_that_a_very_low_rate_keeps_seconds_apart_are_measured() {
         let (mut downlink, tuning) = (Downlink::new(None), RateTuning::default());
         downlink.controller.guess(16, Some(32), DOUBLE);
-        (1..=8).for_each(|share| downlink.on_received(Time::from_secs(5 * share), 20_000, &tuning));
+        (1..=8).for_each(|share| downlink.on_received(Time::from_secs(5 * share), 20_000, 0, 6, &tuning));
         assert_eq!(downlink.meter.last.map(|(kbit_s, _)| kbit_s), Some(32));
     }
 }

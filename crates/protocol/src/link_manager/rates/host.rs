@@ -14,6 +14,11 @@ pub(super) struct Host {
 }
 
 impl Host {
+    /// Whether the turn that is due is later than [`Self::on_turn`] could excuse.
+    pub fn has_stood_still(&self, now: Time, tuning: &RateTuning) -> bool {
+        self.due.is_some_and(|due| now.saturating_sub(due) > tuning.long_queue)
+    }
+
     /// A turn has been taken at `now`, and the next is `due`. Returns the delay of a pong that the machine may explain.
     pub fn on_turn(&mut self, now: Time, due: Time, memory: Time, tuning: &RateTuning) -> Time {
         let late = self.due.replace(due).map_or(Time::ZERO, |due| now.saturating_sub(due));

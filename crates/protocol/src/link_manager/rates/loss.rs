@@ -53,6 +53,10 @@ impl LossMeter {
         self.following.insert(slot, frame_bytes / 1500);
     }
 
+    pub fn forget_pings(&mut self) {
+        self.following.clear();
+    }
+
     /// The pong took `lag` longer than is usual for its link.
     pub fn on_pong(&mut self, slot: Slot, pinged_at: Time, lag: Time, jammers: usize) {
         // Only pings beside mail count. Others go at a start or after a failure, and are late for reasons of their own.

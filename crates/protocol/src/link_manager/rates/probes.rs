@@ -103,6 +103,13 @@ impl<Mark: Copy> Probes<Mark> {
             && self.out.iter().rev().take(4).any(|probe| probe.delay(now) > prompt)
     }
 
+    /// How late more than `jammers` of the oldest unanswered ones already are.
+    pub fn overdue_by(&self, now: Time, jammers: usize) -> Time {
+        let unanswered = self.out.iter().filter(|probe| probe.answered_at.is_none());
+        let mut delays = unanswered.map(|probe| probe.delay(now)).filter(|delay| *delay < STALE / 2);
+        delays.nth(jammers).unwrap_or_default()
+    }
+
     pub fn add(&mut self, slot: Slot, timing: Timing, mark: Mark, next_at: u64) {
         self.out.drain(..usize::from(self.out.len() >= MOST_OUT));
         self.out.push_back(Probe { slot, timing, is_behind_frame: self.follow_frames, answered_at: None, mark });

@@ -1,8 +1,9 @@
 mod model;
 
-use super::Direction::{Down, Up};
+use super::Direction::{self, Down, Up};
 use crate::Time;
 use crate::pacer::time_to_send;
+use crate::tuning::RateTuning;
 use model::{FRAME, Figures, Jam, Model, Path, Rival, ms};
 
 /// Two megabytes, as shares.
@@ -207,4 +208,78 @@ fn measuring_pings_that_are_never_answered_do_not_stop_later_rounds() {
     model.wait(2);
     model.fill(Up, 20);
     assert_full_with_short_queue(model.fill(Up, 20), 8_000, "after 3,000 lost pings");
+}
+
+/// The lowest rate in 15 s in which the office reads a fifth of what it has, a second late.
+fn lowest_rate_of_a_hub_that_falls_behind(dense_frames_gap: Time) -> Option<u32> {
+    let mut model = deep(1_500_000, None, 100_000);
+    model.rates.tuning.dense_frames_gap = dense_frames_gap;
+    model.fill_from(Down, 1_400_000, 2);
+    model.path.foreign_delay = ms(1_000);
+    let mut rate_after_a_second = |_| {
+        model.fill_from(Down, 280_000, 1);
+        model.rates.downlink_kbit_s()
+    };
+    (0..15).filter_map(&mut rate_after_a_second).min()
+}
+
+#[test]
+fn thousands_of_frames_a_second_that_are_read_late_are_not_taken_for_a_slow_downlink() {
+    let [without_the_rule, with_it] =
+        [Time::ZERO, RateTuning::default().dense_frames_gap].map(lowest_rate_of_a_hub_that_falls_behind);
+    assert!(without_the_rule.is_some_and(|rate| rate < 280_000), "{without_the_rule:?}");
+    assert!(with_it.is_none_or(|rate| rate > 600_000), "{with_it:?}");
+}
+
+#[test]
+fn a_busy_downlink_that_falls_to_a_twentieth_is_known_within_five_seconds() {
+    let mut model = deep(20_000, None, 20_000);
+    model.fill_from(Down, 20_000, 10);
+    model.path.kbit_s[1] = 1_000;
+    model.fill_from(Down, 20_000, 5);
+    let rate = model.rates.downlink_kbit_s();
+    assert!(rate.is_some_and(|rate| rate <= 1_000), "{rate:?}");
+}
+
+fn rate_of(model: &Model, direction: Direction) -> u32 {
+    if direction == Up { model.rates.uplink().kbit_s() } else { model.rates.downlink_kbit_s() }.unwrap_or(u32::MAX)
+}
+
+#[test]
+fn a_rate_returns_by_time_but_ever_later_while_its_link_stays_slow() {
+    for direction in [Up, Down] {
+        let mut model = deep(8_000, None, 8_000);
+        model.fill(direction, 10);
+        model.path.kbit_s = [800; 2];
+        let mut seconds_to_return = |_| {
+            model.fill(direction, 90);
+            assert!(rate_of(&model, direction) < 1_200, "{direction:?}: {}", rate_of(&model, direction));
+            let mut is_back = |_: &u32| {
+                model.wait(1);
+                rate_of(&model, direction) > 7_000
+            };
+            (1..200).find(&mut is_back).unwrap()
+        };
+        let waits = [0, 1, 2].map(&mut seconds_to_return);
+        assert!(waits[0] <= 10 && waits[1] > 10 && waits[2] > 40, "{direction:?}: {waits:?}");
+    }
+}
+
+#[test]
+fn a_guess_that_was_too_high_does_not_return() {
+    for direction in [Up, Down] {
+        let mut model = deep(8_000, None, 8_000);
+        model.fill(direction, 20);
+        model.wait(20);
+        assert!(rate_of(&model, direction) < 10_000, "{direction:?}: {}", rate_of(&model, direction));
+    }
+}
+
+#[test]
+fn an_office_that_runs_only_five_times_a_second_keeps_its_rate() {
+    let mut model = deep(100_000, Some(100_000), 20_000);
+    for spell in 0..100 {
+        model.stand_still_after_sending(20, ms(150 + spell % 5 * 50));
+        assert_eq!(rate_of(&model, Up), 100_000, "in spell {spell}");
+    }
 }

@@ -90,6 +90,7 @@ impl Uplink {
     }
 
     pub fn on_sent(&mut self, now: Time, bytes: usize, jammers: usize, tuning: &RateTuning) {
+        self.come_back(now, jammers, tuning);
         let idle = now.saturating_sub(self.pacer.free_at().max(self.pacer.paused_until()));
         if idle > self.controller.most_delay(tuning) + tuning.longest_delay {
             self.probes.forget();
@@ -99,6 +100,16 @@ impl Uplink {
         self.sent += bytes as u64;
         self.pacer.charge(now, bytes);
         self.pause_if_overdue(now, jammers, tuning);
+    }
+
+    pub fn come_back(&mut self, now: Time, jammers: usize, tuning: &RateTuning) {
+        // These outlast a change of the rate, which forgets the round.
+        let overdue =
+            || self.unanswered.get(jammers).map_or(Time::ZERO, |(_, mark)| now.saturating_sub(mark.leaves_at));
+        if self.controller.come_back(now, self.sent, overdue, tuning) {
+            self.pacer.set_rate(self.controller.kbit_s());
+            self.forget_probes();
+        }
     }
 
     pub fn forget_probes(&mut self) {

@@ -101,6 +101,8 @@ pub struct Model {
     /// Frames that are on their way, and packets of frames that were sent and lost.
     under_way: usize,
     packets: [usize; 2],
+    /// While the office stands still.
+    unread: Option<Vec<Write>>,
     rng: fastrand::Rng,
 }
 
@@ -121,6 +123,7 @@ impl Model {
             reported: declared,
             under_way: 0,
             packets: [0; 2],
+            unread: None,
             rng: fastrand::Rng::with_seed(1),
         }
     }
@@ -200,6 +203,9 @@ impl Model {
     }
 
     fn on_arrival(&mut self, write: Write) {
+        if let Some(unread) = self.unread.as_mut().filter(|_| write.direction == Direction::Down) {
+            return unread.push(write);
+        }
         self.under_way -= usize::from(write.is_frame);
         match (write.direction, write.pinged_at) {
             (Direction::Up, Some(_)) => {
@@ -254,7 +260,7 @@ impl Model {
             }
         }
         self.run_rival();
-        if self.now.subsec_millis().is_multiple_of(100) {
+        if self.now.subsec_millis().is_multiple_of(100) && self.unread.is_none() {
             let due = self.now + ms(100) - self.host_wait();
             self.rates.on_turn(self.now, due);
             self.schedule(self.now + self.round_trip(0), Event::Report(self.rates.downlink_kbit_s()));
@@ -301,6 +307,20 @@ impl Model {
         }
         let lost_percent = (self.packets[1] - before[1]) * 100 / (self.packets[0] - before[0]).max(1);
         Figures { busy_percent: figures.busy_percent / 10 / seconds, lost_percent, ..figures }
+    }
+
+    /// The office sends for a moment, and is then stopped with its next turn due. It reads what has come in no order.
+    pub fn stand_still_after_sending(&mut self, ticks: usize, time: Time) {
+        for _ in 0..ticks {
+            while self.send_frame(Direction::Up, 0) {}
+            self.tick();
+        }
+        self.rates.on_turn(self.now, self.now + ms(10));
+        self.unread = Some(Vec::new());
+        (0..time.as_millis()).for_each(|_| self.tick());
+        let mut unread = self.unread.take().unwrap_or_default();
+        self.rng.shuffle(&mut unread);
+        unread.into_iter().for_each(|write| self.on_arrival(write));
     }
 
     /// The time until the last of `frames` has arrived, over their own time on the link.

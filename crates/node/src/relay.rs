@@ -106,6 +106,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     }
     node.before_advance()?;
     notices.drain(node.machine());
+    node.relay().release_served();
     starts.save(node.relay());
     voters.save(node.relay());
     drop((starts, voters));

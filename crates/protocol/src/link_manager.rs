@@ -237,6 +237,7 @@ impl LinkManager {
                     nonce: None,
                     assignment: None,
                     start: None,
+                    may_wait_ms: None,
                 };
                 self.links.send_upkeep(link, &hello);
                 self.links.ping(now, link);

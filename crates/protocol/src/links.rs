@@ -221,6 +221,10 @@ impl Links {
         self.table.get(&link).is_some_and(|state| state.member.is_some())
     }
 
+    pub fn has_handshakes_under_way(&self) -> bool {
+        !self.unadmitted.is_empty()
+    }
+
     /// How long its handshake took, which for an accepted link is about one round trip, and when it last spoke.
     pub fn timing(&self, link: LinkId) -> (Time, Time) {
         self.table.get(&link).map(|state| (state.handshake_time, state.heard_at)).unwrap_or_default()

@@ -1,8 +1,10 @@
 //! A relay: it forwards along the lane that the sender wrote, and spreads the roster.
 
+mod dial_budget;
 mod offices;
 #[cfg(test)]
 mod tests;
+mod unsaved;
 
 pub use offices::Served;
 
@@ -10,10 +12,11 @@ use crate::links::{LinkEvent, Links, backoff, jitter, witnesses_asked};
 use crate::tuning::RelayTuning;
 use crate::wire::{Body, Echo, Frame, MuteTarget, Note};
 use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, UnsealedAction, Warning};
+use dial_budget::{DialBudget, Purpose};
 use offices::{NoRoute, Offices};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use splitmesh_flow::Slot;
+use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::electorate::Voters;
 use splitmesh_roster::{AnchorTerm, Applied, Identity, Member, OfficeId, PublicKey, Roster, Update};
@@ -79,6 +82,10 @@ pub struct Relay {
     offices: Offices,
     neighbours: BTreeMap<Slot, Neighbour>,
     neighbour_on: FxHashMap<LinkId, Slot>,
+    dial_budget: DialBudget,
+    /// What the last round wanted beyond the budget.
+    unpaid_dials: Vec<Slot>,
+    started_at: Time,
     next_upkeep: Time,
     /// When it last had a link to another operator, or dialled a seed for want of one.
     met_others_at: Time,
@@ -88,6 +95,8 @@ pub struct Relay {
     lists_changed_at: Time,
     /// The roster's, at that time.
     digest: u64,
+    /// Pings from before then have been answered or missed.
+    missed_before: Time,
     /// One has closed its link since the last round.
     has_lost_a_witness: bool,
     rng: fastrand::Rng,
@@ -112,15 +121,19 @@ impl Relay {
         };
         Ok(Self {
             slot,
+            dial_budget: DialBudget::new(tuning.relay.dials.clone(), roster.rules().policy.jammers.into()),
+            unpaid_dials: Vec::new(),
             digest: roster.digest(),
             links: Links::new(identity, roster, tuning),
             offices: Offices::default(),
             neighbours: BTreeMap::new(),
             neighbour_on: FxHashMap::default(),
+            started_at: now,
             next_upkeep: now,
             met_others_at: now,
             in_doubt_since: None,
             lists_changed_at: now,
+            missed_before: now,
             has_lost_a_witness: false,
             rng: fastrand::Rng::with_seed(seed),
             stats: RelayStats::default(),
@@ -144,8 +157,13 @@ impl Relay {
 
     /// To be saved, since an office whose store has gone back may have nobody else to tell it.
     pub fn poll_served(&mut self) -> Option<(OfficeId, Served)> {
-        let office = self.offices.unsaved.pop_first()?;
+        let office = self.offices.unsaved.pop_released()?;
         Some((office, self.offices.last_served[&office]))
+    }
+
+    /// Before a stop: [`Self::poll_served`] then also gives what could have waited.
+    pub fn release_served(&mut self) {
+        self.offices.unsaved.release_if_due(Time::MAX);
     }
 
     /// What [`Self::poll_voters`] last gave in an earlier run. Call before any link is up.
@@ -225,7 +243,7 @@ impl Relay {
             (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
                 None => self.deliver(now, link, from, None, to, body),
                 Some(via) => {
-                    let next = self.link_to(now, via, self.links.tuning().upkeep_pause);
+                    let next = self.link_for_lane(now, via);
                     self.forward(now, link, from, next.ok_or(NoRoute::NotLinked), &Frame::Pass { from, to, body });
                 }
             },
@@ -246,6 +264,9 @@ impl Relay {
             }
             (Member::Relay(slot), Frame::Pong { .. }) => {
                 let neighbour = self.neighbours.entry(slot).or_default();
+                if let Some((_, asked_at)) = neighbour.pinged.filter(|(pinged, _)| *pinged == link) {
+                    self.dial_budget.on_answer(now, slot, now - asked_at);
+                }
                 (neighbour.pinged, neighbour.failures, neighbour.answered_at) = (None, 0, now);
                 if slot.operator == self.slot.operator {
                     self.count_side(now);
@@ -281,19 +302,42 @@ impl Relay {
     }
 
     /// The link to `slot`, dialling it if need be.
-    fn link_to(&mut self, now: Time, slot: Slot, longest_pause: Time) -> Option<LinkId> {
-        if let Some(link) = self.neighbours.get(&slot).and_then(Neighbour::link) {
-            return Some(link);
-        }
-        let addresses =
-            self.roster().relay(slot).filter(|_| slot != self.slot)?.addresses().map(str::to_owned).collect();
+    fn link_for_lane(&mut self, now: Time, slot: Slot) -> Option<LinkId> {
+        let link = |relay: &Self| relay.neighbours.get(&slot).and_then(Neighbour::link);
+        link(self).or_else(|| {
+            if self.may_dial(now, slot, self.links.tuning().upkeep_pause) && self.dial_budget.take(now, Purpose::Lane) {
+                self.dial(now, slot);
+            }
+            link(self)
+        })
+    }
+
+    fn may_dial(&self, now: Time, slot: Slot, longest_pause: Time) -> bool {
+        let first_pause = self.links.link_tuning().retry.shortest;
+        slot != self.slot
+            && self.neighbours.get(&slot).is_none_or(|known| known.may_dial(now, first_pause, longest_pause))
+            && self.roster().relay(slot).is_some()
+    }
+
+    fn dial(&mut self, now: Time, slot: Slot) {
+        let Some(relay) = self.roster().relay(slot) else { return };
+        let link = self.links.dial(now, relay.addresses().map(str::to_owned).collect());
         let neighbour = self.neighbours.entry(slot).or_default();
-        if neighbour.may_dial(now, self.links.link_tuning().retry.shortest, longest_pause) {
-            let link = self.links.dial(now, addresses);
-            (neighbour.dialled, neighbour.tried_at) = (Some(link), now);
-            self.neighbour_on.insert(link, slot);
+        (neighbour.dialled, neighbour.tried_at) = (Some(link), now);
+        self.neighbour_on.insert(link, slot);
+    }
+
+    /// Dials as many as the budget allows of those that the last round wanted.
+    fn dial_unpaid(&mut self, now: Time) {
+        while let Some(&slot) = self.unpaid_dials.last() {
+            if self.neighbours.get(&slot).and_then(Neighbour::link).is_none() {
+                if !self.dial_budget.take(now, Purpose::Upkeep) {
+                    return;
+                }
+                self.dial(now, slot);
+            }
+            self.unpaid_dials.pop();
         }
-        neighbour.link()
     }
 
     fn handle_link_events(&mut self, now: Time) {
@@ -326,6 +370,8 @@ impl Relay {
                 Some(link)
             }
             (Some(slot), _) => {
+                // It has taken two round trips.
+                self.dial_budget.on_answer(now, slot, self.links.timing(link).0 / 2);
                 // A ping from before the handshake never left.
                 self.neighbours.entry(slot).or_default().pinged.take_if(|(pinged, _)| *pinged == link);
                 return self.ping(now, slot);
@@ -353,7 +399,10 @@ impl Relay {
     fn on_down(&mut self, now: Time, link: LinkId, member: Option<Member>) {
         self.has_lost_a_witness |= matches!(member, Some(Member::Relay(slot)) if slot.operator != self.slot.operator);
         if let Some(neighbour) = self.neighbour_on.remove(&link).and_then(|slot| self.neighbours.get_mut(&slot)) {
-            neighbour.dialled.take_if(|dialled| *dialled == link);
+            let was_dialled = neighbour.dialled.take_if(|dialled| *dialled == link).is_some();
+            if was_dialled && member.is_none() && now < neighbour.tried_at + self.links.tuning().dials.prompt {
+                self.dial_budget.refund();
+            }
             neighbour.accepted.take_if(|accepted| *accepted == link);
             neighbour.pinged.take_if(|(pinged, _)| *pinged == link);
             (neighbour.failures, neighbour.tried_at) = (neighbour.failures + 1, now);
@@ -396,21 +445,32 @@ impl Relay {
     fn upkeep(&mut self, now: Time) {
         let &RelayTuning { upkeep_pause, timeout, .. } = self.links.tuning();
         self.next_upkeep = now + jitter(&mut self.rng, upkeep_pause);
+        self.dial_budget.jammers = self.links.jammers();
         let pinged = self.neighbours.values().filter_map(|neighbour| neighbour.pinged);
         let silent: Vec<LinkId> = pinged.filter(|(_, at)| now >= *at + timeout).map(|(link, _)| link).collect();
         silent.into_iter().for_each(|link| self.links.close(link));
+        // A cut must be noticed in time, so lateness excuses one round at most.
+        let lateness = self.dial_budget.lateness(now).unwrap_or_default();
+        let missed_before = now.saturating_sub(upkeep_pause / 2 + (lateness * 4).min(upkeep_pause));
+        let newly_missed = self.missed_before..missed_before;
+        self.missed_before = self.missed_before.max(missed_before);
         let is_missed = |own_operator: bool| {
             self.neighbours.iter().any(|(slot, neighbour)| {
-                let waited = neighbour.pinged.map_or(Time::ZERO, |(_, at)| now - at);
                 (slot.operator == self.slot.operator) == own_operator
-                    && (upkeep_pause / 2..upkeep_pause * 3 / 2).contains(&waited)
+                    && neighbour.pinged.is_some_and(|(_, at)| newly_missed.contains(&at))
             })
         };
         let (misses_own, misses_witness) = (is_missed(true), is_missed(false));
         let has_lost_a_witness = std::mem::take(&mut self.has_lost_a_witness) || misses_witness;
         self.keep_in_touch(now, misses_own || misses_witness);
         self.links.review_witnesses(now, has_lost_a_witness);
-        self.ask_witnesses(now);
+        self.ask_witnesses(now, lateness);
+        // So that the first few are not all with one operator that is out.
+        self.rng.shuffle(&mut self.unpaid_dials);
+        // Lanes, which offices choose, could otherwise keep it from ever finding witnesses.
+        if let Some(slot) = self.unpaid_dials.pop_if(|_| !self.links.rules_are_confirmed(now)) {
+            self.dial(now, slot);
+        }
         self.ask_anchors(now);
         self.dial_seed_if_alone(now);
     }
@@ -479,25 +539,33 @@ impl Relay {
         // The lower slot of a pair dials, unless this one has waited a round for that and lacks votes.
         let own = self.slot;
         let lacks_votes = self.links.witnesses().seat().is_some_and(|seat| seat.lacks_votes(seat.lead));
-        let (first, longest_pause) = if lacks_votes && !self.neighbours.is_empty() {
+        let (first, longest_pause) = if lacks_votes && !self.may_yet_be_dialled(now) {
             (0, self.links.tuning().upkeep_pause)
         } else {
             (own.index + 1, self.links.link_tuning().retry.longest)
         };
         let slots = self.roster().rules().operators.get(&own.operator).map_or(0, |operator| operator.slots);
-        for index in first..slots {
-            self.link_to(now, Slot { index, ..own }, longest_pause);
-        }
+        let siblings = (first..slots).map(|index| Slot { index, ..own });
+        self.unpaid_dials = siblings.filter(|slot| self.may_dial(now, *slot, longest_pause)).collect();
+    }
+
+    /// When an operator's relays start together, the dials of the lower slots take about as long as its own.
+    fn may_yet_be_dialled(&self, now: Time) -> bool {
+        self.neighbours.is_empty()
+            || now < self.started_at + self.links.tuning().upkeep_pause / 2 && self.links.has_handshakes_under_way()
     }
 
     /// Keeps links to enough relays of other operators, and pings the two that testified longest ago, or all in doubt.
-    fn ask_witnesses(&mut self, now: Time) {
+    fn ask_witnesses(&mut self, now: Time, lateness: Time) {
         let (upkeep_pause, retry) = (self.links.tuning().upkeep_pause, self.links.link_tuning().retry);
         let is_in_doubt = self.links.witnesses().want_renewal(now);
         self.in_doubt_since = is_in_doubt.then(|| self.in_doubt_since.unwrap_or(now));
         let doubted_for = self.in_doubt_since.map(|since| now - since);
+        // Every relay comes to doubt at once when an operator restarts, and one witness for each vote mostly ends that.
+        let asks_voters_only = doubted_for == Some(Time::ZERO) && self.links.witnesses().confirm_rules(now);
         if let Some(lasted) = doubted_for {
-            self.next_upkeep = self.next_upkeep.min(now + lasted.max(retry.shortest));
+            let least = if asks_voters_only { self.links.tuning().dials.prompt } else { retry.shortest };
+            self.next_upkeep = self.next_upkeep.min(now + lasted.max(least + lateness * 2));
         }
         let mut linked = self.linked(false);
         let jammers = self.links.jammers();
@@ -509,9 +577,11 @@ impl Relay {
             Some(_) => witnesses_asked(self.roster()),
         };
         let missing = wanted.saturating_sub(linked.len());
-        // Where doubt lasts, a link that brings no answer casts no vote.
-        let unanswered_since =
-            self.in_doubt_since.filter(|since| now >= *since + upkeep_pause).map(|_| now - upkeep_pause / 2);
+        // Where doubt lasts, a link that brings no answer casts no vote. While all are late, a new one would be too.
+        let unanswered_since = self
+            .in_doubt_since
+            .filter(|since| now >= *since + upkeep_pause)
+            .map(|_| now.saturating_sub(upkeep_pause / 2 + lateness * 4));
         let may_vote = |slot: &Slot| {
             self.links.witnesses().may_vote(*slot)
                 && unanswered_since.zip(self.neighbours[slot].pinged).is_none_or(|(since, (_, at))| at > since)
@@ -519,6 +589,10 @@ impl Relay {
         let mut uncast = self.links.witnesses().quorum().uncast(linked.iter().map(|(slot, _)| *slot).filter(may_vote));
 
         linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
+        if asks_voters_only {
+            let mut votes = self.links.witnesses().quorum().uncast([]);
+            linked.retain(|(slot, _)| take_vote(&mut votes, *slot));
+        }
         linked.sort_by_key(|(slot, _)| self.neighbours[slot].answered_at);
         linked.truncate(if is_in_doubt || self.links.witnesses().is_unsettled() { usize::MAX } else { 2 });
         linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
@@ -526,22 +600,21 @@ impl Relay {
         uncast.remove(&self.slot.operator);
         if missing > 0 || !uncast.is_empty() {
             let longest = if is_in_doubt { upkeep_pause } else { retry.longest };
-            let may_dial = |slot: &Slot| {
-                slot.operator != self.slot.operator
-                    && self.neighbours.get(slot).is_none_or(|known| known.may_dial(now, retry.shortest, longest))
-            };
+            let may_dial = |slot: &Slot| slot.operator != self.slot.operator && self.may_dial(now, *slot, longest);
             let mut unlinked: Vec<Slot> = self.links.roster().relays().map(|(slot, _)| slot).filter(may_dial).collect();
             self.rng.shuffle(&mut unlinked);
-            let (voters, others): (Vec<_>, Vec<_>) = unlinked.into_iter().partition(|slot| {
-                uncast.get_mut(&slot.operator).filter(|votes| **votes > 0).map(|votes| *votes -= 1).is_some()
-            });
+            let (voters, others): (Vec<_>, Vec<_>) =
+                unlinked.into_iter().partition(|slot| take_vote(&mut uncast, *slot));
             let count =
                 if doubted_for == Some(Time::ZERO) { missing.max(voters.len() / 2) } else { missing.max(voters.len()) };
-            for slot in voters.into_iter().chain(others).take(count) {
-                self.link_to(now, slot, longest);
-            }
+            self.unpaid_dials.extend(voters.into_iter().chain(others).take(count));
         }
     }
+}
+
+/// Whether the slot's operator had a vote left.
+fn take_vote(votes: &mut BTreeMap<OperatorId, usize>, slot: Slot) -> bool {
+    votes.get_mut(&slot.operator).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
 }
 
 fn is_muted_by(target: MuteTarget, frame: &Frame) -> bool {
@@ -582,10 +655,12 @@ impl Machine for Relay {
         if now >= self.next_upkeep {
             self.upkeep(now);
         }
+        self.dial_unpaid(now);
         let links_due = self.links.advance(now);
         let unfinished = !self.links.events.is_empty();
         self.handle_link_events(now);
-        if unfinished { now } else { links_due.min(self.next_upkeep) }
+        let save_due = self.offices.unsaved.release_if_due(now);
+        if unfinished { now } else { links_due.min(self.next_upkeep).min(save_due) }
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {

@@ -7,7 +7,7 @@ mod relay;
 pub use links::{Backoff, LinkTuning, RateTuning};
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
-pub(crate) use relay::{FloodTuning, Rate, SpacingTuning};
+pub(crate) use relay::{DialTuning, FloodTuning, Rate, SpacingTuning};
 
 /// Nodes need not agree on any of it, and no promise rests on it.
 #[derive(Clone, Debug, Default)]

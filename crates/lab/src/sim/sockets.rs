@@ -61,7 +61,7 @@ pub struct Sockets {
     pub down: Pipe,
     pub processor: Processor,
     pub listening: bool,
-    dialled: u32,
+    pub dialled: u32,
     ends: FxHashMap<Connection, End>,
     links: FxHashMap<LinkId, Connection>,
     written: Vec<Connection>,

@@ -297,6 +297,11 @@ impl Sim {
         (sockets.up, sockets.down)
     }
 
+    /// Through all its restarts.
+    pub fn dials(&self, node: Node) -> u64 {
+        self.host(node).sockets.dialled.into()
+    }
+
     /// The newest roster, and the keys that the network was founded with.
     pub fn founded(&self) -> &Founded {
         &self.deployment.network

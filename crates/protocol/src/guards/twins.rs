@@ -125,7 +125,7 @@ impl Twins {
                 all.into_iter().take(relays_told(links)).map(|(_, link)| link).collect()
             };
             match self.news.next(now, links.tuning().deliveries_pause, first) {
-                Ok(link) => self.greet(now, links, link, false),
+                Ok(link) => links.send_upkeep(link, &self.hello(None, self.news.may_wait(now))),
                 Err(at) => return at,
             }
         }
@@ -182,9 +182,14 @@ impl Twins {
 
     fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
         let nonce = (asks && !self.is_idle_member()).then(|| self.nonce(now, links));
+        links.send_upkeep(link, &self.hello(nonce, Time::ZERO));
+    }
+
+    fn hello(&self, nonce: Option<u64>, may_wait: Time) -> Frame<'static> {
         let (incarnation, serves, assignment) = (self.incarnation, self.serves(), self.assignment);
         let start = self.start.filter(|_| !serves || self.is_start_stored);
-        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, assignment, start });
+        let may_wait_ms = Some(may_wait.as_millis().try_into().unwrap_or(u16::MAX)).filter(|ms| *ms > 0);
+        Frame::Hello { incarnation, serves, nonce, assignment, start, may_wait_ms }
     }
 
     fn greet_all(&mut self, now: Time, links: &mut Links) {

@@ -4,6 +4,7 @@
 //! closed. The relay only lets them speak to each other. Which of them serves is their own word.
 //! An office of several members has a link for each, and each member says which senders it serves.
 
+use super::unsaved::Unsaved;
 use crate::links::Links;
 use crate::shard_map::{MAX_MEMBERS, shard_of};
 use crate::wire::{Assignment, Frame, MuteTarget, StartRank};
@@ -12,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
 use splitmesh_roster::{OfficeId, PublicKey};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// In rising order of its claim to the office's frames.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,8 +90,7 @@ pub(super) struct Offices {
     linked: FxHashMap<OfficeId, LinkedOffice>,
     /// It outlasts the office's links, so that a store which has been rolled back hears of it.
     pub last_served: FxHashMap<OfficeId, Served>,
-    /// The offices whose entry there has changed since the driver last asked.
-    pub unsaved: BTreeSet<OfficeId>,
+    pub unsaved: Unsaved,
 }
 
 /// An office's last start that served.
@@ -147,6 +147,8 @@ impl Offices {
     }
 
     pub fn on_down(&mut self, links: &mut Links, id: OfficeId, link: LinkId) {
+        // It may have stopped, and its last word is the one that its next start is judged by.
+        self.unsaved.require_by(id, Time::ZERO);
         let Some(office) = self.linked.get_mut(&id) else { return };
         let had_route = office.route.is_some();
         office.replace(link, None);
@@ -163,7 +165,7 @@ impl Offices {
     }
 
     pub fn on_hello(&mut self, now: Time, links: &mut Links, id: OfficeId, link: LinkId, hello: &Frame) {
-        let &Frame::Hello { incarnation, serves, nonce, assignment, start } = hello else { return };
+        let &Frame::Hello { incarnation, serves, nonce, assignment, start, may_wait_ms } = hello else { return };
         let Some(office) = self.linked.get_mut(&id) else { return };
         let has_senders = assignment.is_none_or(|assignment| assignment.shards != 0);
         let own =
@@ -176,9 +178,11 @@ impl Offices {
             // A member may be behind the others.
             let same_start = self.last_served.get(&id).filter(|last| last.incarnation == incarnation);
             own.start.keyings = own.start.keyings.max(same_start.and_then(|last| last.start.keyings));
+            let may_wait = same_start.and(may_wait_ms).map_or(Time::ZERO, |ms| Time::from_millis(ms.into()));
             if self.last_served.insert(id, own) != Some(own) {
-                self.unsaved.insert(id);
+                self.unsaved.add(id);
             }
+            self.unsaved.require_by(id, now + may_wait.min(links.tuning().longest_unsaved));
         }
         let (incarnation, claim) =
             (Some(incarnation), if serves && has_senders { Claim::Serves } else { Claim::StandsBy });

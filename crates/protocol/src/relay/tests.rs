@@ -1,5 +1,5 @@
 use super::*;
-use splitmesh_flow::OperatorId;
+use crate::wire::StartRank;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use splitmesh_roster::{Card, Enrolment, Epoch, RelayEntry};
 
@@ -131,7 +131,15 @@ fn a_hello_that_comes_before_its_office_is_enrolled_is_answered_afterwards() {
     relay.on_frame(
         SECOND,
         link,
-        &Frame::Hello { incarnation: 1, serves: false, nonce: Some(1), assignment: None, start: None }.encode(),
+        &Frame::Hello {
+            incarnation: 1,
+            serves: false,
+            nonce: Some(1),
+            assignment: None,
+            start: None,
+            may_wait_ms: None,
+        }
+        .encode(),
     );
     assert!(offer(&mut relay, SECOND, link, &enrolment));
     let vacancy = LinkAction::Send {
@@ -148,4 +156,55 @@ fn only_a_member_of_another_version_is_reported_and_by_name() {
     relay.on_other_version(SECOND, network.offices[1].public());
     let notices: Vec<Notice> = std::iter::from_fn(|| relay.poll_notice()).collect();
     assert!(matches!(&notices[..], [Notice::Warning(Warning::OtherVersion(who))] if who == "office-1"), "{notices:?}");
+}
+
+fn tell_news(relay: &mut Relay, now: Time, link: LinkId, incarnation: u64, received: u64, may_wait_ms: Option<u16>) {
+    let start =
+        StartRank { epoch: 0, number: 1, received: (0, received), accepted: None, incarnation: None, keyings: None };
+    let hello =
+        Frame::Hello { incarnation, serves: true, nonce: None, assignment: None, start: Some(start), may_wait_ms };
+    relay.on_frame(now, link, &hello.encode());
+}
+
+/// How many offices' entries the driver is given.
+fn saved_at(relay: &mut Relay, now: Time) -> usize {
+    relay.advance(now);
+    std::iter::from_fn(|| relay.poll_served()).count()
+}
+
+#[test]
+fn news_is_saved_together_and_no_later_than_any_of_it_allows() {
+    let (network, mut relay) = start();
+    let [first, second] = [0, 1].map(|office| connect(&mut relay, &network.offices[office]));
+    [first, second].into_iter().for_each(|link| tell_news(&mut relay, SECOND, link, 1, 0, Some(3000)));
+    assert_eq!(saved_at(&mut relay, SECOND), 2, "a start never waits");
+
+    tell_news(&mut relay, SECOND, first, 1, 1, Some(3000));
+    tell_news(&mut relay, SECOND, second, 1, 1, Some(700));
+    let due = SECOND + Time::from_millis(700);
+    assert_eq!(saved_at(&mut relay, due - Time::from_millis(1)), 0);
+    assert!(relay.advance(due - Time::from_millis(1)) <= due);
+    assert_eq!(saved_at(&mut relay, due), 2);
+
+    tell_news(&mut relay, SECOND * 2, first, 1, 2, Some(u16::MAX));
+    assert_eq!([6, 7].map(|seconds| saved_at(&mut relay, SECOND * seconds)), [0, 1]);
+}
+
+#[test]
+fn news_that_waits_is_saved_once_it_is_pressed_or_its_office_leaves_or_the_relay_stops() {
+    let endings: [fn(&mut Relay, LinkId); 3] = [
+        |relay, link| tell_news(relay, SECOND, link, 1, 1, None),
+        |relay, link| relay.on_closed(SECOND, link),
+        |relay, _| relay.release_served(),
+    ];
+    for end in endings {
+        let (network, mut relay) = start();
+        let link = connect(&mut relay, &network.offices[0]);
+        tell_news(&mut relay, SECOND, link, 1, 0, None);
+        assert_eq!(saved_at(&mut relay, SECOND), 1);
+        tell_news(&mut relay, SECOND, link, 1, 1, Some(3000));
+        assert_eq!(saved_at(&mut relay, SECOND), 0);
+        end(&mut relay, link);
+        assert_eq!(saved_at(&mut relay, SECOND), 1);
+    }
 }

@@ -28,6 +28,9 @@ pub struct RelayTuning {
     pub proof_life: Time,
     /// An office tells its relays of further deliveries no sooner, since that costs about 3 KB.
     pub deliveries_pause: Time,
+    /// A relay leaves such news unsaved for no longer, whatever the office allows.
+    pub longest_unsaved: Time,
+    pub dials: DialTuning,
     pub table: TableTuning,
     pub spacing: SpacingTuning,
     pub gossip: GossipTuning,
@@ -45,6 +48,8 @@ impl Default for RelayTuning {
             clock_life: Time::from_secs(3600),
             proof_life: Time::from_secs(15),
             deliveries_pause: Time::from_secs(30),
+            longest_unsaved: Time::from_secs(5),
+            dials: DialTuning::default(),
             table: TableTuning::default(),
             spacing: SpacingTuning::default(),
             gossip: GossipTuning::default(),
@@ -84,6 +89,33 @@ impl RelayTuning {
     /// After a sender's tags turn from bad to good, frames under its old key may still be on their way for this long.
     pub(crate) fn key_change_time(&self) -> Time {
         self.timeout / 2
+    }
+}
+
+/// A relay's budget for dials. It earns time, and a dial costs the lateness of its neighbours' answers.
+#[derive(Clone, Debug)]
+pub struct DialTuning {
+    /// A round trip between relays is late by what it takes beyond this.
+    pub prompt: Time,
+    /// Of a late answer's weight.
+    pub half_life: Time,
+    /// Of a dial while answers are prompt.
+    pub least_price: Time,
+    /// The most that is saved up. Half of it pays for all the dials of a start.
+    pub savings: Time,
+    /// After a start, until enough neighbours have answered to tell how late they are.
+    pub blind: Rate,
+}
+
+impl Default for DialTuning {
+    fn default() -> Self {
+        Self {
+            prompt: Time::from_millis(400),
+            half_life: Time::from_secs(4),
+            least_price: Time::from_millis(5),
+            savings: Time::from_secs(2),
+            blind: Rate { burst: 16, interval: Time::from_millis(500) },
+        }
     }
 }
 

@@ -118,6 +118,9 @@ pub enum Frame<'a> {
         assignment: Option<Assignment>,
         #[n(4)]
         start: Option<StartRank>,
+        /// The relay need not have `start` on its disk any sooner.
+        #[n(5)]
+        may_wait_ms: Option<u16>,
     },
     /// The answer to a `Hello` that does not serve: no twin serves here, unless it answers in this time.
     #[n(11)]

@@ -7,7 +7,11 @@ use std::collections::VecDeque;
 pub(in crate::guards) struct News {
     /// There has been a delivery since the last round began.
     is_new: bool,
+    /// When the first such delivery was noticed.
+    new_since: Option<Time>,
     round_at: Time,
+    /// By when the relays must have the last round's news on their disks.
+    durable_by: Time,
     /// The rest of that round.
     untold: VecDeque<LinkId>,
     next_at: Time,
@@ -26,7 +30,7 @@ impl News {
     }
 
     pub fn hurry(&mut self) {
-        (self.round_at, self.next_at, self.gap) = Default::default();
+        (self.round_at, self.durable_by, self.next_at, self.gap) = Default::default();
     }
 
     /// From when news would begin a round at once, if none comes before.
@@ -38,9 +42,17 @@ impl News {
         self.is_new || !self.untold.is_empty()
     }
 
+    /// For how long a relay that is told now may leave the news unsaved, so that one sync covers many offices'.
+    pub fn may_wait(&self, now: Time) -> Time {
+        self.durable_by.saturating_sub(now)
+    }
+
     /// A link to tell now, or else when to ask again. Rounds begin `pause` apart, and go to `relays`.
     pub fn next(&mut self, now: Time, pause: Time, relays: impl FnOnce() -> VecDeque<LinkId>) -> Result<LinkId, Time> {
+        let since = if self.is_new { *self.new_since.get_or_insert(now) } else { now };
         if self.is_new && self.untold.is_empty() && now >= self.round_at {
+            // Only news that ends a quiet spell can show a rollback to that spell, so none of it waits.
+            (self.durable_by, self.new_since) = (if since < self.round_at { since + pause } else { now }, None);
             (self.is_new, self.untold, self.round_at, self.next_at) = (false, relays(), now + pause, now);
         }
         if self.untold.is_empty() {
@@ -54,5 +66,29 @@ impl News {
             self.to_ping.push(link);
         }
         Ok(link)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When the round begins that tells of a delivery at `second`, and for how long relays may leave it unsaved.
+    fn round_for(news: &mut News, second: u64) -> (u64, u64) {
+        let mut now = Time::from_secs(second);
+        news.on_delivery(Time::ZERO);
+        while let Err(at) = news.next(now, Time::from_secs(30), || [LinkId(1)].into()) {
+            now = at;
+        }
+        (now.as_secs(), news.may_wait(now).as_secs())
+    }
+
+    #[test]
+    fn first_news_is_saved_at_once_and_repeated_news_within_the_pause_of_its_delivery() {
+        let mut news = News::default();
+        let rounds = [10, 12, 69, 100].map(|second| round_for(&mut news, second));
+        assert_eq!(rounds, [(10, 0), (40, 2), (70, 29), (100, 0)]);
+        news.hurry();
+        assert_eq!(round_for(&mut news, 101), (101, 0));
     }
 }

@@ -353,6 +353,7 @@ impl<'a> Draw<'a> {
                     shards: draw.number(),
                 }),
                 start: self.maybe(Self::start),
+                may_wait_ms: self.maybe(|draw| draw.number() as u16),
             },
             13 => Frame::Vacancy {
                 after_ms: self.any(),

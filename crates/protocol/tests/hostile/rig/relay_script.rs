@@ -109,7 +109,8 @@ pub fn play(script: &[u8]) -> RelayStats {
 
     // Whatever came before, it still forwards at once between two offices that connect now.
     let (sender, recipient) = (bench.connect(keys[0]), bench.connect(keys[1]));
-    let hello = Frame::Hello { incarnation: 1, serves: true, nonce: None, assignment: None, start: None };
+    let hello =
+        Frame::Hello { incarnation: 1, serves: true, nonce: None, assignment: None, start: None, may_wait_ms: None };
     bench.relay.on_frame(bench.now, recipient, &hello.encode());
     bench.relay.on_frame(bench.now, sender, &Frame::Forward { to: FRIEND, via: None, body: b"share" }.encode());
     assert!(bench.turn().contains(&(recipient, Frame::Deliver { from: VICTIM, via: None, body: b"share" }.encode())));

@@ -25,4 +25,5 @@ It now covers only the key that was in force. By the code, a reopening by `attes
 ## The pause was too short
 
 An answer of the anchor confirms a relay for 30 s. So if the anchor and half of the operators went together, refusers could stay confirmed for 12 s longer than a relay that had the closing, which then gave it up, and a second followed.
-The last test above met that once relays' starts took a little longer: most then asked the anchor, and one did not. It failed with each of a dozen timings. The pause is now 34 s, which outlasts that answer and a round of pings. Mail that a crossed closing stops waits that much longer.
+The last test above met that once relays' starts took a little longer: most then asked the anchor, and one did not. It failed with each of a dozen timings. Where only confirmed refusers are the ground, the pause is now 34 s, which outlasts that answer and a round of pings.
+Where they leave no quorum it stays 12 s. With 34 s there too, a split through every operator took over two minutes to heal, since relays give way in turn.

@@ -14,6 +14,8 @@ And `Downlink::review` in `crates/protocol/src/link_manager/rates/downlink.rs` t
 
 **Fixed in part.** One run in five still fails. While under a quarter of the proven rate arrives and pongs are late, a ping goes every 60 ms. We had blamed only the lossy rounds, until a trace of the rounds showed the gap.
 
+Later the rate was made to [fall without a round](../rates-come-back.md#a-downlink-that-falls-from-20-mbits-to-1). That cures the simulator's case, and not the real one.
+
 **Tried, and undone.** Counting lossy rounds that last as a full link. Mail on a lossy, jittery link then stayed undelivered: `links_that_are_late_by_turns_are_not_taken_for_silent`.
 
 **Test.** `slowed_downlink_stops_mail.py`

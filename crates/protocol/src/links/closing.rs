@@ -3,6 +3,7 @@
 //! A closing that a quorum holds leaves too few relays to refuse it. So the old key gains nothing where it was shut out in time.
 
 use super::Links;
+use super::witnesses::Refusers;
 use crate::{Notice, Time};
 use splitmesh_roster::{Roster, Update};
 
@@ -20,22 +21,26 @@ impl ClosingDispute {
 }
 
 impl Links {
-    fn is_blocked_by_refusers(&self, now: Time) -> bool {
-        !self.rules_are_confirmed(now) && self.witnesses.refuse_closing(now, &self.roster)
+    fn blocking_refusers(&self, now: Time) -> Option<Refusers> {
+        if self.rules_are_confirmed(now) { None } else { self.witnesses.refusers_of_closing(now, &self.roster) }
     }
 
     /// For each relay's pong.
     pub(super) fn review_closing(&mut self, now: Time, is_from_refuser: bool) {
         let since = self.closing.blocked_since.or(is_from_refuser.then_some(now));
-        self.closing.blocked_since = since.filter(|_| self.is_blocked_by_refusers(now));
+        self.closing.blocked_since = since.filter(|_| self.blocking_refusers(now).is_some());
     }
 
-    /// Syncs keep bringing the refusers' revocation. The pause lets a node find witnesses other than jammers. It
-    /// outlasts an answer that the anchor gave before it went, by which refusers may be confirmed in an outage.
+    /// Syncs keep bringing the refusers' revocation. The pause lets a node find witnesses other than jammers.
     pub(super) fn reopen_if_blocked(&mut self, now: Time, update: &Update) {
-        let pause = self.tuning().anchor_life() + self.tuning().upkeep_pause;
-        let has_lasted = self.closing.blocked_since.is_some_and(|since| now >= since + pause);
-        if has_lasted && self.is_blocked_by_refusers(now) {
+        let Some(since) = self.closing.blocked_since else { return };
+        let pause = match self.blocking_refusers(now) {
+            None => return,
+            Some(Refusers::LeaveNoQuorum) => self.tuning().cut_off(),
+            // In an outage they may be so only by an answer that the anchor gave before it went.
+            Some(Refusers::AreConfirmed) => self.tuning().anchor_life() + self.tuning().upkeep_pause,
+        };
+        if now >= since + pause {
             self.notices.extend(self.roster.reopen_for(update).map(Notice::RosterUpdated));
         }
     }

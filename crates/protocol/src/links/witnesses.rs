@@ -32,6 +32,14 @@ pub(super) struct Testimony {
     pub is_confirmed: bool,
 }
 
+/// Why those that refuse a closing may have to prevail.
+#[derive(Clone, Copy)]
+pub(super) enum Refusers {
+    LeaveNoQuorum,
+    /// An honest one of them is, without the closing.
+    AreConfirmed,
+}
+
 /// What every pong tells.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Shown {
@@ -266,8 +274,7 @@ impl Witnesses {
             && !self.say_lately(roster, |caveats| !caveats.is_stranded)
     }
 
-    /// Whether those that refuse a closing leave the others no quorum, or an honest one of them is confirmed without it.
-    pub(super) fn refuse_closing(&self, now: Time, roster: &Roster) -> bool {
+    pub(super) fn refusers_of_closing(&self, now: Time, roster: &Roster) -> Option<Refusers> {
         let is_fresh = |(said, asked_at): &(Testimony, Time)| {
             said.edition.charter == roster.charter().version && now < *asked_at + self.testimony_life
         };
@@ -281,8 +288,10 @@ impl Witnesses {
             std::iter::repeat_n((operator, UNOPPOSED), votes.saturating_sub(refusers).max(others))
         });
         let jammers = usize::from(roster.rules().policy.jammers);
-        saying(true).filter(|(_, said)| said.is_confirmed).count() > jammers
-            || saying(true).count() > jammers && !self.quorum.is_met_by(votes_left)
+        if saying(true).count() > jammers && !self.quorum.is_met_by(votes_left) {
+            return Some(Refusers::LeaveNoQuorum);
+        }
+        (saying(true).filter(|(_, said)| said.is_confirmed).count() > jammers).then_some(Refusers::AreConfirmed)
     }
 
     pub fn await_first_voters(&self, roster: &Roster) -> bool {

@@ -5,9 +5,12 @@ it goes on without those writes, and mail must then move.
 --control: the database stays.
 """
 
+from rig.disks import PAGE, logged_pages
 from rig.keeping import starts
 from rig.network import Network
 from rig.verdict import CONTROL, need, run, until, within
+
+SHORT_LOG = 40 * PAGE
 
 
 def test():
@@ -26,6 +29,10 @@ def test():
     old = (office.data / "store.db").read_bytes()
     office.start()
     later = exchange(range(400, 700))
+    # Beside a long log, so few of the other pages are old that the parity mends them all.
+    while max(logged_pages(office).values()) > SHORT_LOG:
+        later |= exchange([400 + len(later)])
+        need(len(later) < 400, "the log is never short")
     # The log then has the records of these starts, whose count would show the loss.
     for _ in range(3):
         office.restart()

@@ -23,7 +23,9 @@ def play(net, name, victim, prefix):
             if not kills[-1]:
                 return first
         done = action()
-        if victim == "reception" and (done.returncode not in (0, 5) or net.processes[victim].poll() is not None):
+        # `invite` exits 5 if the reception has not confirmed, and must then be repeated too.
+        has_failed = done.returncode != (5 if part == "application" else 0)
+        if victim == "reception" and (has_failed or net.processes[victim].poll() is not None):
             kills.append(net.processes[victim].wait(30) != 0)
             net.open_reception()
             return action()

@@ -38,6 +38,9 @@ Alone, at half that load and with a first form of the budget, dials fell from 22
 **The roofline.** The restarted relays had half of all links, so about 3,600 dials are needed, and the offices need 2,400. With their pings that is about 7 s of the whole processor, or 20 s of its spare third.
 So mail stays prompt only if the dials are spread over 20 s.
 
+**Real processes are not yet judged.** Two runs of the tester's script, with development builds on four cores that other work had already filled, both left most mail unread.
+With the changes, dials by all nodes peaked at 1,870 a second against 3,320, and connections ended at 63,000 against 83,000. The simulator's 12 s also misses the target of 10.
+
 ## What failed
 
 | try | outcome |
@@ -50,3 +53,8 @@ So mail stays prompt only if the dials are spread over 20 s.
 
 No bound of the rules' confirmation has moved: testimony lasts 60 s, and a doubt 8 s. Asking fewer or later can only leave a relay unconfirmed. The one wait that bears on a cut is that for a missing pong, so it grows by one round at most,
 and six jammers cannot lengthen it. It was a window of 2 to 6 s of age. A moving window could skip a ping, so each ping is now judged once, when it passes the mark.
+
+## Seen beside it
+
+The explorer's kept seed 1748, in which a stolen office floods a line of 0.4 Mbit/s, breached its bound on a wait with these changes: 11.3 s against 8.2. An earlier build breached it with all of them switched off
+but for the order of dials and the judging of each ping once, and kept it with all switched on. So timing decides it, and the flood of a thin line is not cured.

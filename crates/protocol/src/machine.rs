@@ -88,6 +88,10 @@ pub trait Machine {
     fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool);
     /// Call after each batch of inputs and when the returned time comes, then drain the polls.
     fn advance(&mut self, now: Time) -> Time;
+    /// If nothing but the calls above has reached the machine since it last advanced, it need not again before this.
+    fn turn_due(&self) -> Time {
+        Time::ZERO
+    }
     fn poll_link(&mut self) -> Option<LinkAction>;
     /// In place of [`Self::poll_link`], for a driver whose links are on other threads.
     fn poll_unsealed(&mut self) -> Option<UnsealedAction> {
@@ -95,6 +99,10 @@ pub trait Machine {
     }
     /// The driver may leave this long between turns, so that each takes more inputs at once.
     fn turn_gap(&self) -> Time {
+        Time::ZERO
+    }
+    /// More frames are likely to follow the last, and may be left in their sockets this long.
+    fn burst_gap(&self) -> Time {
         Time::ZERO
     }
     /// Its jobs are behind, so frames are better left in their sockets for a moment than read and dropped.

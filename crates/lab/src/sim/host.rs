@@ -249,7 +249,16 @@ impl Host {
                 machine.on_frame(now, link, frame);
             }
         }
-        self.drive(network);
+        match self.role.machine().map(|machine| machine.turn_due()).filter(|due| now < *due) {
+            Some(due) => {
+                if let Role::Relay(node) = &mut self.role {
+                    node.read_tap(&mut self.context);
+                }
+                let step = self.end_turn(network, nanos(due - now));
+                self.crash_unless(network, step);
+            }
+            None => self.drive(network),
+        }
     }
 
     fn lets_through(&mut self, network: &Network, on: Connection, bytes: &[u8]) -> bool {
@@ -310,7 +319,10 @@ impl Host {
             Role::Member(node) => node.take_tasks(&mut self.context)?,
             Role::Relay(node) => node.read_tap(&mut self.context),
         }
-        let Some(sleep) = sleep else { return Ok(()) };
+        sleep.map_or(Ok(()), |sleep| self.end_turn(network, sleep))
+    }
+
+    fn end_turn(&mut self, network: &Network, sleep: Nanos) -> Step {
         while let Some(action) = self.role.machine().and_then(Machine::poll_link) {
             self.context.step()?;
             self.carry_out(network, action);

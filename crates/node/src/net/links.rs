@@ -140,8 +140,8 @@ impl<T: Transport> Links<T> {
         }
         self.events = events;
         let links_with_input = self.read_queue.len();
-        self.gathering.on_turn(now, links_with_input, machine.turn_gap());
         self.read_in_turns(machine, now);
+        self.gathering.on_turn(now, links_with_input, machine.turn_gap().max(machine.burst_gap()));
         self.machine_has_news = false;
         Ok(links_with_input > 0)
     }
@@ -149,7 +149,7 @@ impl<T: Transport> Links<T> {
     /// Returns the time that is then left until `due`.
     fn pause_for_burst(&self, due: Time) -> Duration {
         if let Some(until) = self.gathering.pause_until() {
-            std::thread::sleep(until.min(due).saturating_sub(self.now()));
+            self.waker.pause(until.min(due).saturating_sub(self.now()));
         }
         due.saturating_sub(self.now())
     }

@@ -1,5 +1,6 @@
 //! The byte streams beneath TLS.
 
+use parking_lot::{Condvar, Mutex};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -70,14 +71,31 @@ pub struct Waker(Arc<Shared>);
 struct Shared {
     poll: mio::Waker,
     stopped: AtomicBool,
+    /// Since the last [`Waker::pause`].
+    was_woken: Mutex<bool>,
+    pausing: Condvar,
 }
 
 impl Waker {
     pub(super) fn new(poll: mio::Waker) -> Self {
-        Self(Arc::new(Shared { poll, stopped: AtomicBool::new(false) }))
+        Self(Arc::new(Shared {
+            poll,
+            stopped: AtomicBool::new(false),
+            was_woken: Mutex::new(false),
+            pausing: Condvar::new(),
+        }))
+    }
+
+    /// Sleeps through what sockets bring, but not through a wake.
+    pub(super) fn pause(&self, pause: Duration) {
+        let mut was_woken = self.0.was_woken.lock();
+        self.0.pausing.wait_while_for(&mut was_woken, |was_woken| !*was_woken, pause);
+        *was_woken = false;
     }
 
     pub fn wake(&self) {
+        *self.0.was_woken.lock() = true;
+        self.0.pausing.notify_one();
         if let Err(error) = self.0.poll.wake() {
             tracing::error!(%error, "cannot wake the link thread");
         }

@@ -276,11 +276,14 @@ impl Office {
         self.conversations.tag_checker()
     }
 
-    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, checked: Option<&CheckedFrame>) {
+    /// Says whether it was a share that brought no news.
+    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, checked: Option<&CheckedFrame>) -> bool {
         self.counters.received_frames += 1;
         self.inbound.note_arrival(body.len());
         let is_enrolled = self.conversations.get(from).is_some() || self.roster().office(from).is_some();
-        let intake = match checked.map_or_else(|| Body::parse(body), |checked| Ok(checked.body())) {
+        let parsed = checked.map_or_else(|| Body::parse(body), |checked| Ok(checked.body()));
+        let is_share = matches!(parsed, Ok(Body::Shares(_)));
+        let intake = match parsed {
             _ if !is_enrolled => Intake::Useless,
             // It comes back to the member that sent it, whichever holds the office's own shard.
             Ok(Body::Echo(sealed)) => self.watch.on_echo(self.now, &self.links, from, back, sealed),
@@ -335,6 +338,7 @@ impl Office {
         if intake == Intake::TakenWithNews {
             self.wake(from, |_, _| {});
         }
+        is_share && matches!(intake, Intake::Taken | Intake::Spare)
     }
 
     /// A sender that has yet to hear of this office's new key tags under the old one. It gets no ack, so it soon stops.
@@ -353,33 +357,39 @@ impl Machine for Office {
     }
 
     fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
+        self.end_lull();
         self.links.on_connected(now, link, key);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
         self.now = now;
-        if let Some(delivery) = self.links.on_frame(now, link, frame.len(), Frame::parse(frame)) {
-            self.on_delivery(delivery, None);
-        }
+        let parsed = Frame::parse(frame);
+        let is_clock = matches!(parsed, Ok(Frame::Clock { .. }));
+        let delivery = self.links.on_frame(now, link, frame.len(), parsed);
+        let is_routine = delivery.map_or(is_clock, |delivery| self.on_delivery(delivery, None));
         self.apply_link_changes();
+        self.note_frame(frame.len(), is_routine);
     }
 
     fn on_checked_frame(&mut self, now: Time, link: LinkId, checked: &CheckedFrame) {
         self.now = now;
-        if let Some(delivery) = self.links.on_frame(now, link, checked.frame_len(), Ok(checked.frame())) {
-            self.on_delivery(delivery, Some(checked));
-        }
+        let delivery = self.links.on_frame(now, link, checked.frame_len(), Ok(checked.frame()));
+        let is_routine = delivery.is_some_and(|delivery| self.on_delivery(delivery, Some(checked)));
+        self.note_frame(checked.frame_len(), is_routine);
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
+        self.end_lull();
         self.links.on_closed(now, link);
     }
 
     fn on_other_version(&mut self, now: Time, key: PublicKey) {
+        self.end_lull();
         self.links.on_other_version(now, key);
     }
 
     fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+        self.end_lull();
         self.links.on_pressure(now, link, blocked);
     }
 
@@ -387,7 +397,12 @@ impl Machine for Office {
         self.now = now;
         let due = self.take_turn();
         self.links.on_turn(now, due);
+        self.begin_lull(due);
         due
+    }
+
+    fn turn_due(&self) -> Time {
+        self.lull_ends_at()
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {
@@ -401,6 +416,10 @@ impl Machine for Office {
     /// A message waits half a gap for each of about six turns, which adds one spacing in all.
     fn turn_gap(&self) -> Time {
         self.links.spacing() / 3
+    }
+
+    fn burst_gap(&self) -> Time {
+        self.time_for_gathering()
     }
 
     fn is_backed_up(&self) -> bool {

@@ -13,6 +13,7 @@ mod input;
 mod key_size;
 mod line;
 mod lost_receipts;
+mod lull;
 mod mailbox;
 mod member;
 mod outbound;
@@ -57,6 +58,7 @@ pub struct Office {
     tuning: Arc<Tuning>,
     memory_bytes: usize,
     now: Time,
+    lull: lull::Lull,
     links: LinkManager,
     card: card::CardKeeper,
     lineage: Lineage,

@@ -90,6 +90,7 @@ impl Office {
             identity: identity.clone(),
             memory_bytes,
             now,
+            lull: Default::default(),
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, stored, living),
             claims: Claims::new(now, stored, living.era.epoch, rng.u64(..)),

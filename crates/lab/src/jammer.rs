@@ -298,6 +298,11 @@ impl Machine for Jammer {
         self.held.front().map_or(due, |(taken, _)| due.min(*taken + self.jamming.hold))
     }
 
+    fn turn_due(&self) -> Time {
+        let holds_any = !self.held.is_empty() || self.stall.next_release() < Time::MAX;
+        if self.jamming == Jamming::default() && !holds_any { self.relay.turn_due() } else { Time::ZERO }
+    }
+
     fn poll_link(&mut self) -> Option<LinkAction> {
         let honest = self.jamming == Jamming::default();
         while self.actions.is_empty() && !honest {

@@ -237,6 +237,10 @@ impl<M: Machine + KnowsMembers> Machine for Tap<M> {
         self.inner.advance(now)
     }
 
+    fn turn_due(&self) -> Time {
+        self.inner.turn_due()
+    }
+
     fn poll_link(&mut self) -> Option<LinkAction> {
         let action = self.inner.poll_link()?;
         if let LinkAction::Close { link } = &action {

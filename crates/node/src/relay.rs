@@ -86,22 +86,28 @@ pub fn run_with<T: Transport, R: Relaying>(
     let mut standing = StandingFile::start(&folder)?;
     tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
 
-    let mut next_clock_reading = Time::ZERO;
+    let (mut next_clock_reading, mut due) = (Time::ZERO, Time::ZERO);
     while !links.is_stopped() {
         node.before_advance()?;
         let now = links.now();
+        if let Some(exporter) = &exporter {
+            exporter.answer_scrapes(node.relay(), &links, &notices);
+        }
+        // Most wake-ups are for one frame to forward, and the rest of a turn would cost a tenth more.
+        due = due.min(node.machine().turn_due());
+        if now < due.min(next_clock_reading) {
+            links.exchange(node.machine(), due)?;
+            continue;
+        }
         if now >= next_clock_reading {
             next_clock_reading = now + CLOCK_READING_PAUSE;
             SystemTime::UNIX_EPOCH.elapsed().into_iter().for_each(|clock| node.relay().set_wall_clock(now, clock));
         }
-        let due = node.machine().advance(now);
+        due = node.machine().advance(now);
         notices.drain(node.machine());
         starts.save(node.relay());
         voters.save(node.relay());
         standing.note(node.relay().standing(now));
-        if let Some(exporter) = &exporter {
-            exporter.answer_scrapes(node.relay(), &links, &notices);
-        }
         links.exchange(node.machine(), due)?;
     }
     node.before_advance()?;

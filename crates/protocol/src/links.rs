@@ -646,8 +646,17 @@ impl Links {
             more_queued |= self.feed(link);
         }
         self.spacer.release_due(now, &mut self.actions);
+        if more_queued { now } else { self.next_timer() }
+    }
+
+    /// When `advance` next has anything to do or to tell.
+    pub fn due(&self) -> Time {
+        if self.queues.is_empty() && self.notices.is_empty() { self.next_timer() } else { Time::ZERO }
+    }
+
+    fn next_timer(&self) -> Time {
         let deadline = self.deadlines.first().map_or(Time::MAX, |(deadline, _)| *deadline);
-        if more_queued { now } else { deadline.min(self.spacer.due()).min(self.beats.due()) }
+        deadline.min(self.spacer.due()).min(self.beats.due())
     }
 
     /// Hands over only a helping, so that the driver can push back while the order is still ours to choose.

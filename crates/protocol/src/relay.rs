@@ -87,6 +87,8 @@ pub struct Relay {
     unpaid_dials: Vec<Slot>,
     started_at: Time,
     next_upkeep: Time,
+    /// Since it last advanced, it has been given nothing but frames to forward.
+    has_only_forwarded: bool,
     /// When it last had a link to another operator, or dialled a seed for want of one.
     met_others_at: Time,
     /// Since when its witnesses have been too few, or about to be.
@@ -130,6 +132,7 @@ impl Relay {
             neighbour_on: FxHashMap::default(),
             started_at: now,
             next_upkeep: now,
+            has_only_forwarded: false,
             met_others_at: now,
             in_doubt_since: None,
             lists_changed_at: now,
@@ -342,6 +345,7 @@ impl Relay {
 
     fn handle_link_events(&mut self, now: Time) {
         while let Some(event) = self.links.events.pop_front() {
+            self.has_only_forwarded = false;
             match event {
                 LinkEvent::Up(link, member) => {
                     self.on_up(now, link, member);
@@ -636,7 +640,9 @@ impl Machine for Relay {
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
-        if let Some((member, frame)) = self.links.on_frame(now, link, frame) {
+        let taken = self.links.on_frame(now, link, frame);
+        self.has_only_forwarded &= matches!(taken, Some((_, Frame::Forward { .. } | Frame::Pass { .. })));
+        if let Some((member, frame)) = taken {
             self.on_member_frame(now, link, member, frame);
         }
         self.handle_link_events(now);
@@ -652,6 +658,7 @@ impl Machine for Relay {
     }
 
     fn advance(&mut self, now: Time) -> Time {
+        self.has_only_forwarded = true;
         if now >= self.next_upkeep {
             self.upkeep(now);
         }
@@ -661,6 +668,10 @@ impl Machine for Relay {
         self.handle_link_events(now);
         let save_due = self.offices.unsaved.release_if_due(now);
         if unfinished { now } else { links_due.min(self.next_upkeep).min(save_due) }
+    }
+
+    fn turn_due(&self) -> Time {
+        if self.has_only_forwarded { self.links.due().min(self.next_upkeep) } else { Time::ZERO }
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {

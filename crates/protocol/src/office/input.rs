@@ -13,6 +13,10 @@ use splitmesh_flow::{Planner, Request};
 use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
 use splitmesh_sharing::Priority;
 
+/// A burst is gathered for one part in so many of the delay to the farthest relays. A message loses half of that.
+const DELAY_PARTS_FOR_GATHERING: u32 = 32;
+const LONGEST_GATHERING: Time = Time::from_millis(3);
+
 impl Office {
     pub fn poll_task(&mut self) -> Option<Task> {
         self.tasks.poll()
@@ -276,8 +280,7 @@ impl Office {
         self.conversations.tag_checker()
     }
 
-    /// Says whether it was a share that brought no news.
-    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, checked: Option<&CheckedFrame>) -> bool {
+    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, checked: Option<&CheckedFrame>) {
         self.counters.received_frames += 1;
         self.inbound.note_arrival(body.len());
         let is_enrolled = self.conversations.get(from).is_some() || self.roster().office(from).is_some();
@@ -335,10 +338,10 @@ impl Office {
             }
         }
         self.counters.dropped_frames += u64::from(matches!(intake, Intake::NoRoom | Intake::Useless | Intake::BadTag));
+        self.is_in_burst = is_share && matches!(intake, Intake::Taken | Intake::Spare);
         if intake == Intake::TakenWithNews {
             self.wake(from, |_, _| {});
         }
-        is_share && matches!(intake, Intake::Taken | Intake::Spare)
     }
 
     /// A sender that has yet to hear of this office's new key tags under the old one. It gets no ack, so it soon stops.
@@ -357,39 +360,33 @@ impl Machine for Office {
     }
 
     fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
-        self.end_lull();
         self.links.on_connected(now, link, key);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
-        self.now = now;
-        let parsed = Frame::parse(frame);
-        let is_clock = matches!(parsed, Ok(Frame::Clock { .. }));
-        let delivery = self.links.on_frame(now, link, frame.len(), parsed);
-        let is_routine = delivery.map_or(is_clock, |delivery| self.on_delivery(delivery, None));
+        (self.now, self.is_in_burst) = (now, false);
+        if let Some(delivery) = self.links.on_frame(now, link, frame.len(), Frame::parse(frame)) {
+            self.on_delivery(delivery, None);
+        }
         self.apply_link_changes();
-        self.note_frame(frame.len(), is_routine);
     }
 
     fn on_checked_frame(&mut self, now: Time, link: LinkId, checked: &CheckedFrame) {
         self.now = now;
-        let delivery = self.links.on_frame(now, link, checked.frame_len(), Ok(checked.frame()));
-        let is_routine = delivery.is_some_and(|delivery| self.on_delivery(delivery, Some(checked)));
-        self.note_frame(checked.frame_len(), is_routine);
+        if let Some(delivery) = self.links.on_frame(now, link, checked.frame_len(), Ok(checked.frame())) {
+            self.on_delivery(delivery, Some(checked));
+        }
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
-        self.end_lull();
         self.links.on_closed(now, link);
     }
 
     fn on_other_version(&mut self, now: Time, key: PublicKey) {
-        self.end_lull();
         self.links.on_other_version(now, key);
     }
 
     fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
-        self.end_lull();
         self.links.on_pressure(now, link, blocked);
     }
 
@@ -397,12 +394,7 @@ impl Machine for Office {
         self.now = now;
         let due = self.take_turn();
         self.links.on_turn(now, due);
-        self.begin_lull(due);
         due
-    }
-
-    fn turn_due(&self) -> Time {
-        self.lull_ends_at()
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {
@@ -419,7 +411,8 @@ impl Machine for Office {
     }
 
     fn burst_gap(&self) -> Time {
-        self.time_for_gathering()
+        let gap = || (self.links.report().farthest() / DELAY_PARTS_FOR_GATHERING).min(LONGEST_GATHERING);
+        if self.is_in_burst { gap() } else { Time::ZERO }
     }
 
     fn is_backed_up(&self) -> bool {

@@ -13,7 +13,6 @@ mod input;
 mod key_size;
 mod line;
 mod lost_receipts;
-mod lull;
 mod mailbox;
 mod member;
 mod outbound;
@@ -58,7 +57,8 @@ pub struct Office {
     tuning: Arc<Tuning>,
     memory_bytes: usize,
     now: Time,
-    lull: lull::Lull,
+    /// The last frame was a share that brought no news, so the next is likely to bring none either.
+    is_in_burst: bool,
     links: LinkManager,
     card: card::CardKeeper,
     lineage: Lineage,

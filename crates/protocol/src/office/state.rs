@@ -90,7 +90,7 @@ impl Office {
             identity: identity.clone(),
             memory_bytes,
             now,
-            lull: Default::default(),
+            is_in_burst: false,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, stored, living),
             claims: Claims::new(now, stored, living.era.epoch, rng.u64(..)),

@@ -40,3 +40,22 @@ percentile 21.71 and 81.65, the three nodes' own work included.
 
 There is no loss, no slow start, and no charge for TCP's acknowledgements. After a cut heals, bytes flow one delay later,
 where real TCP would wait for its retransmission timer. All of these flatter the result, so they need runs on real networks.
+
+## Fewer wake-ups
+
+In the mission the shaper still cost about 8 ms a message. Three things were wrong. Paths of 5 to 19 ms, which carry all of headquarters' near mail, were read at once. Each wake-up
+for bytes that were only held ran a whole turn of the node. And one frame from far away began a nap of 20 ms, which on a quiet relay was a third wake-up.
+
+Now there is a set for paths from 4 ms, each set naps for its own least delay and only while bytes come often, and the shaper sleeps on by itself until it has something to tell.
+Both ran [at the same time](cold-code.md#method), on seed 704. The new one also had the quieter API, whose threads are left out here.
+
+| | old | new |
+| --- | --- | --- |
+| relays: ms a message, and wake-ups | 16.3, 230 | 14.1, 193 |
+| field offices' loops | 11.7, 78 | 10.7, 71 |
+| p50 and p99, ms | 185.5, 1,374 | 186.5, 1,378 |
+
+That is 3.3 ms of the 8, and **no gain of the product's**. To time 0.7 under the same shaper, copy `crates/lab/src/shaper.rs` and `crates/lab/src/shaper/` into its checkout.
+
+Most of what is left is the wake-up that tells a quiet relay when a frame will be due. A ticker for the whole machine could ring instead, but it would be one thread in every frame's path.
+Senders could set their receivers' timers, but that needs a descriptor for each relay in each process, and a lock that a killed node may hold. Neither was built.

@@ -87,8 +87,8 @@ pub struct Relay {
     unpaid_dials: Vec<Slot>,
     started_at: Time,
     next_upkeep: Time,
-    /// Since it last advanced, it has been given nothing but frames to forward.
-    has_only_forwarded: bool,
+    /// What `advance` last returned, until it is given anything but a frame to forward.
+    turn_due: Time,
     /// When it last had a link to another operator, or dialled a seed for want of one.
     met_others_at: Time,
     /// Since when its witnesses have been too few, or about to be.
@@ -132,7 +132,7 @@ impl Relay {
             neighbour_on: FxHashMap::default(),
             started_at: now,
             next_upkeep: now,
-            has_only_forwarded: false,
+            turn_due: Time::ZERO,
             met_others_at: now,
             in_doubt_since: None,
             lists_changed_at: now,
@@ -345,7 +345,7 @@ impl Relay {
 
     fn handle_link_events(&mut self, now: Time) {
         while let Some(event) = self.links.events.pop_front() {
-            self.has_only_forwarded = false;
+            self.turn_due = Time::ZERO;
             match event {
                 LinkEvent::Up(link, member) => {
                     self.on_up(now, link, member);
@@ -641,7 +641,9 @@ impl Machine for Relay {
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
         let taken = self.links.on_frame(now, link, frame);
-        self.has_only_forwarded &= matches!(taken, Some((_, Frame::Forward { .. } | Frame::Pass { .. })));
+        if !matches!(taken, Some((_, Frame::Forward { .. } | Frame::Pass { .. }))) {
+            self.turn_due = Time::ZERO;
+        }
         if let Some((member, frame)) = taken {
             self.on_member_frame(now, link, member, frame);
         }
@@ -658,7 +660,6 @@ impl Machine for Relay {
     }
 
     fn advance(&mut self, now: Time) -> Time {
-        self.has_only_forwarded = true;
         if now >= self.next_upkeep {
             self.upkeep(now);
         }
@@ -667,11 +668,13 @@ impl Machine for Relay {
         let unfinished = !self.links.events.is_empty();
         self.handle_link_events(now);
         let save_due = self.offices.unsaved.release_if_due(now);
-        if unfinished { now } else { links_due.min(self.next_upkeep).min(save_due) }
+        self.turn_due = if unfinished { now } else { links_due.min(self.next_upkeep).min(save_due) };
+        self.turn_due
     }
 
     fn turn_due(&self) -> Time {
-        if self.has_only_forwarded { self.links.due().min(self.next_upkeep) } else { Time::ZERO }
+        // Unpaid dials have no timer, and are tried in every turn.
+        if self.unpaid_dials.is_empty() { self.turn_due.min(self.links.due()) } else { Time::ZERO }
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {

@@ -177,7 +177,7 @@ A commit has the same three syncs, and a generation has one of `versions` for on
 
 ## What is left
 
-**Syncs off the path.** `Flush` runs under no lock that a commit needs, and `CommitCount::note` is a call of its own. Content can be synced beside a flush once a start checks the extents of uncounted commits.
+**Syncs off the path** are [built](syncs-off-the-path.md). That page also says what the first step below would now cost.
 
 **One commit loop.** It was not begun: it changes what a full disk does to every lone office, and could not be tested in the time left. In order:
 

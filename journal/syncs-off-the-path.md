@@ -68,6 +68,8 @@ The syncs in series are exact. **The rates are noisy, and a checkpoint then came
 
 The last two took those syncs out of the trace, but **show no gain in the rate beyond the noise**. The wrong guess was that the sender's packing set the rate.
 
+With [the later changes to the log](one-log.md), which include 32 commits between checkpoints, the rate was 2,954, 3,149 and 2,950. The starting point, run beside the first two, had 1,392 and 1,389. The target is 3,000, and no release build was timed.
+
 ## Why a message does not take 12 syncs
 
 Twenty offices, each with a message every 5.4 s as in the mission, and a prompt reader. 135 messages, of which most were a pair's first. Relays' syncs come on top.
@@ -96,7 +98,7 @@ The five steps alone take 13. Nothing below was built, and the savings are read 
 
 [The plan](one-log.md#what-is-left) begins by giving a plain office's content the members' path, where it is synced before the commit that names it. That is the row "without content beside the flush": 7.2 syncs for 4.2, and about 14% fewer notes a second.
 Its other steps build on that one, since a proposal has no content. A merger must go the other way: a member's holder would sync beside the log, with this page's check at its start. That is a new protocol for copies, and no merge.
-The code for committing has grown by about 330 lines.
+The code for committing has grown by about 420 lines.
 
 ## Tests
 

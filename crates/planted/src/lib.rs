@@ -98,6 +98,10 @@ pub enum Bug {
     AnchorTrustsItsDisk,
     /// An office takes its rules for the newest, whatever the relays say.
     RulesNeedNoWitness,
+    /// An office follows every frame with a ping, and its budget is not asked.
+    PingsAreFree,
+    /// The estimate of a peer's lag never falls.
+    LagNeverFades,
 }
 
 #[cfg(feature = "armed")]

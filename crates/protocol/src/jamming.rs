@@ -16,7 +16,7 @@ pub(crate) use samples::Samples;
 
 use crate::Time;
 use crate::conversation::{Intake, Keys};
-use crate::link_manager::LinkManager;
+use crate::link_manager::{LinkManager, Purpose};
 use crate::pacer::bytes_in;
 use crate::wire::{Echo, Findings, Frame, Note, RelayFinding, Sealed, Sequel, Waybill};
 use dossier::{Dossier, ECHOES, Outcome};
@@ -165,8 +165,8 @@ impl JammerWatch {
         key: &TagKey,
     ) -> usize {
         let body = Waybill::new(listing.transfer, &listing.slots, sequel).seal(key);
-        let sent =
-            if body.len() <= LONGEST_WAYBILL { send(now, links, listing.through, listing.peer, &body) } else { 0 };
+        let may_go = body.len() <= LONGEST_WAYBILL && links.affords(now, Purpose::Surveying, 1);
+        let sent = if may_go { send(now, links, listing.through, listing.peer, &body) } else { 0 };
         if sequel != Some(Sequel::Answer) {
             self.queries.on_sent(now, listing, sequel.is_some());
         }
@@ -207,6 +207,9 @@ impl JammerWatch {
         let affordable = rate.map_or(MOST_TRIALS, |kbit_s| bytes_in(ROUND / LINK_PARTS, kbit_s) / TRIAL_BYTES);
         let (own, mut sent) = (links.office(), 0);
         for (_, slot, link, dossier) in waiting.into_iter().take(affordable.clamp(1, MOST_TRIALS)) {
+            if !links.affords(now, Purpose::Surveying, ECHOES + 1) {
+                break;
+            }
             self.keys = self.keys.take().or_else(|| keys_with(links, own));
             let Some(keys) = &self.keys else { break };
             let echoes: [Echo; ECHOES] = std::array::from_fn(|_| Echo(self.rng.u64(..)));

@@ -1,11 +1,14 @@
 //! An office's links to relays: which it wants, which are alive, and how far away they are.
 //!
 //! The [`table`] holds each link's state, the [`dialler`] opens and closes them, the [`detector`] finds those that have
-//! died, and [`rates`] measures the access link. This module only passes events among them.
+//! died, and [`rates`] measures the access link. The [`budget`] bounds what they send in trouble, by the [`delay`] of
+//! relays. This module only passes events among them.
 
 mod anchor;
+mod budget;
 mod config;
 mod confirmation;
+mod delay;
 mod detector;
 mod dialler;
 mod facade;
@@ -24,6 +27,7 @@ mod table;
 pub(crate) mod tests;
 
 pub use anchor::Fellows;
+pub(crate) use budget::Purpose;
 pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
@@ -40,6 +44,7 @@ use probation::Probation;
 use rates::{Direction, RateEstimator};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Rules, Slot};
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::{Identity, Member, OfficeId, Roster};
 use std::sync::Arc;
 use table::{LinkTable, State};
@@ -187,10 +192,11 @@ impl LinkManager {
 
     /// Follows a frame with a ping that measures, if one is due.
     fn measure(&mut self, now: Time, slot: Slot, direction: Direction) {
-        if self.rates.wants_probe(direction, slot)
+        if (self.rates.wants_probe(direction, slot) || is_planted(Bug::PingsAreFree))
             && self.detector.pinged_at(slot).is_none()
             && self.table.get(slot).is_some_and(|entry| entry.is_trusted() && !entry.guesses)
             && let Some(round_trip) = self.table.least_round_trip(slot)
+            && (self.detector.budget.take_probe(now) || is_planted(Bug::PingsAreFree))
         {
             self.rates.on_probe(now, direction, slot, round_trip);
             self.detector.probe(now, slot, self.rates.uplink().free_at().max(now), &self.table, &mut self.links);
@@ -346,7 +352,11 @@ impl LinkManager {
 
     fn review_late_links(&mut self, now: Time) {
         let pings = self.probation.advance(now, &mut self.table, &self.detector, &self.tuning.links, &mut self.rng);
-        pings.into_iter().for_each(|slot| self.ping(now, slot));
+        for slot in pings {
+            if self.detector.pinged_at(slot).is_none() && self.affords(now, Purpose::Rerouting, 1) {
+                self.ping(now, slot);
+            }
+        }
         if self.probation.due() < Time::MAX && !self.can_spare_late_links(now) {
             self.end_probation(now, None);
         }
@@ -393,7 +403,7 @@ impl LinkManager {
         let around = Surroundings {
             table: &mut self.table,
             links: &mut self.links,
-            detector: &self.detector,
+            detector: &mut self.detector,
             uplink: self.rates.uplink(),
             has_settled: self.readiness.has_settled(),
         };
@@ -428,7 +438,11 @@ impl LinkManager {
     fn time_sites(&mut self, now: Time) -> Time {
         let due = self.survey.due(self.readiness.settled_at(), &self.tuning.links.surveys);
         if now >= due {
-            self.survey.take_slots(now, &self.table, self.jammers()).into_iter().for_each(|slot| self.ping(now, slot));
+            for slot in self.survey.take_slots(now, &self.table, self.jammers()) {
+                if self.affords(now, Purpose::Surveying, 1) {
+                    self.ping(now, slot);
+                }
+            }
         }
         due
     }

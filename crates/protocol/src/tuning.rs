@@ -4,7 +4,7 @@ mod links;
 mod office;
 mod relay;
 
-pub use links::{Backoff, LinkTuning, RateTuning};
+pub use links::{Backoff, BudgetTuning, LinkTuning, RateTuning};
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
 pub(crate) use relay::{DialTuning, FloodTuning, Rate, SpacingTuning};

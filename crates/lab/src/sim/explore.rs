@@ -1,6 +1,7 @@
 //! The `explore` command: each seed draws a small network and its faults, then stops the faults and demands that
 //! everything settle.
 
+mod aftermath;
 mod fleet;
 mod isolation;
 mod limits;
@@ -162,6 +163,9 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
 fn explore_with(options: Options) -> Result<Findings> {
     let seed = options.seed;
     let mut sim = play_faults(seed, options)?;
+    if sim.checker.breaches.is_empty() {
+        aftermath::check(&mut sim)?;
+    }
     if sim.options.real_stores && sim.checker.breaches.is_empty() {
         sim.run_for(Duration::from_secs(2));
         sim.check_erasure()?;

@@ -23,6 +23,48 @@ enum Fault {
     SilentOperator,
     /// For 3 s.
     HalfSpeed,
+    /// Both at once, and a fifth of the offices' links drop for the same 3 s.
+    AllAtOnce,
+    /// Four operators restart, 2 s apart, each for a second.
+    Restarts,
+    /// For good, by kills, pauses and cuts. A third of the offices are blocked from five operators at the same time.
+    SixOperators,
+}
+
+impl Fault {
+    const ALL: [Self; 6] =
+        [Self::None, Self::SilentOperator, Self::HalfSpeed, Self::AllAtOnce, Self::Restarts, Self::SixOperators];
+
+    /// What it does so many seconds after it begins.
+    fn act(self, sim: &mut Sim, limits: Bottleneck, second: u64) {
+        let operator = Target::Operator;
+        match (self, second) {
+            (Self::SilentOperator, 0) => act(sim, [Action::Cut(operator(3))]),
+            (Self::SilentOperator, 8) => act(sim, [Action::Heal(operator(3))]),
+            (Self::HalfSpeed, 0) => sim.set_bottleneck(Bottleneck { per_packet: limits.per_packet * 2, ..limits }),
+            (Self::HalfSpeed, 3) => sim.set_bottleneck(limits),
+            (Self::AllAtOnce, _) => {
+                Self::SilentOperator.act(sim, limits, second);
+                Self::HalfSpeed.act(sim, limits, second);
+                let links = (1..OFFICES).step_by(5).map(office);
+                act(sim, links.clone().filter(|_| second == 0).map(Action::Cut));
+                act(sim, links.filter(|_| second == 3).map(Action::Heal));
+            }
+            (Self::Restarts, 0 | 2 | 4 | 6) => act(sim, [Action::Kill(operator(second as usize / 2))]),
+            (Self::Restarts, 1 | 3 | 5 | 7) => act(sim, [Action::Start(operator(second as usize / 2))]),
+            (Self::SixOperators, 0 | 1) => {
+                let ways = [Action::Kill, Action::Pause, Action::Cut].into_iter().enumerate();
+                act(sim, ways.map(|(place, way)| way(operator(place * 2 + second as usize))));
+                // Each keeps four operators, and few keep the same four.
+                for office in (1..OFFICES).step_by(3).filter(|_| second == 0) {
+                    let blocked =
+                        [office % 6, (office + 1) % 6, (office + 2) % 6, 6 + office / 3 % 6, 6 + (office / 3 + 1) % 6];
+                    act(sim, [Action::Block { office, operators: blocked.iter().map(|it| 1 << it).sum() }]);
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -60,13 +102,13 @@ fn count_frames(sim: &mut Sim) -> Arc<Mutex<Counts>> {
 }
 
 /// The mission's network with links ten times as fast, its six jammers, and offices that have all met.
-fn set_up(seed: u64) -> (Sim, Workload) {
+fn set_up(seed: u64, relays: usize) -> (Sim, Workload) {
     let dir = tempfile::tempdir().unwrap();
     let status = Command::new("python3")
         .args(["-B", concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/mission.py")])
         .arg(dir.path())
-        .args(format!("--seed {seed} --seconds {END} --offices {OFFICES}").split_whitespace())
-        .args("--relays 120 --load 4 --links 10 --churn 0".split_whitespace())
+        .args(format!("--seed {seed} --seconds {END} --offices {OFFICES} --relays {relays}").split_whitespace())
+        .args("--load 4 --links 10 --churn 0".split_whitespace())
         .status();
     assert!(status.unwrap().success());
     let workload = Workload::read(dir.path()).unwrap();
@@ -86,7 +128,7 @@ fn set_up(seed: u64) -> (Sim, Workload) {
 /// Plays steady mail through a forwarder of which it uses `percent`, and prints each second's frames.
 /// Returns the longest wait of all mail, and the median of the last 10 s. Unread mail counts as far as it has waited.
 fn play(seed: u64, percent: u32, fault: Fault) -> (Duration, Duration) {
-    let (mut sim, workload) = set_up(seed);
+    let (mut sim, workload) = set_up(seed, if matches!(fault, Fault::SixOperators) { 240 } else { 120 });
     let (frames, mut limits) = (count_frames(&mut sim), Bottleneck { per_packet: Duration::ZERO, queue: ms(100) });
     sim.set_bottleneck(limits);
     // Evenly spaced and at most 128 KiB, so that the load itself has no bursts.
@@ -97,15 +139,7 @@ fn play(seed: u64, percent: u32, fault: Fault) -> (Duration, Duration) {
             limits.per_packet = seconds(LIMITED) * percent / 100 / sim.packets().offered as u32;
             sim.set_bottleneck(limits);
         }
-        match (fault, second.checked_sub(FAULT)) {
-            (Fault::SilentOperator, Some(0)) => act(&mut sim, [Action::Cut(Target::Operator(3))]),
-            (Fault::SilentOperator, Some(8)) => act(&mut sim, [Action::Heal(Target::Operator(3))]),
-            (Fault::HalfSpeed, Some(0)) => {
-                sim.set_bottleneck(Bottleneck { per_packet: limits.per_packet * 2, ..limits })
-            }
-            (Fault::HalfSpeed, Some(3)) => sim.set_bottleneck(limits),
-            _ => {}
-        }
+        second.checked_sub(FAULT).into_iter().for_each(|since| fault.act(&mut sim, limits, since));
         for message in mail {
             rows.push((sim.send(message.from, message.to, message.bytes.min(128 << 10)), sim.now()));
             sim.run_for(seconds(1) / a_second as u32);
@@ -133,26 +167,46 @@ fn assert_recovers_under_load(seed: u64, fault: Fault) {
     assert!(longest <= seconds(10) && at_end <= usual * 6 / 5, "it jams: {longest:?}; {at_end:?} against {usual:?}");
 }
 
-/// Expected to fail: link reports fill the forwarder, and the pongs that it drops cause more reports and pings.
 #[test]
-#[should_panic(expected = "it jams")]
 fn a_busy_network_recovers_from_an_operator_that_was_silent_for_eight_seconds() {
     assert_recovers_under_load(1, Fault::SilentOperator);
 }
 
-/// Expected to fail: the pings, reports and asks that three slow seconds set off keep the forwarder full.
 #[test]
-#[should_panic(expected = "it jams")]
 fn a_busy_network_recovers_from_three_seconds_at_half_speed() {
     assert_recovers_under_load(2, Fault::HalfSpeed);
 }
 
 #[test]
+fn a_busy_network_recovers_from_a_silent_operator_half_speed_and_dropped_links_at_once() {
+    assert_recovers_under_load(3, Fault::AllAtOnce);
+}
+
+#[test]
+fn a_busy_network_recovers_from_four_operators_that_restart_in_turn() {
+    assert_recovers_under_load(4, Fault::Restarts);
+}
+
+#[test]
+fn mail_stalls_for_seconds_when_six_operators_go_and_many_offices_are_blocked_from_five() {
+    let (longest, _) = play(5, 50, Fault::SixOperators);
+    assert!(longest <= seconds(10), "it waits {longest:?}");
+}
+
+/// `USED`, `FAULTS` and `SEEDS` choose a part of it, each as numbers with commas between.
+#[test]
 #[ignore = "the whole sweep"]
 fn sweep_of_loads_and_faults() {
-    for percent in [65, 80, 90] {
-        for fault in [Fault::None, Fault::SilentOperator, Fault::HalfSpeed] {
-            let waits: Vec<_> = (1..=10).map(|seed| play(seed, percent, fault)).collect();
+    let list = |name: &str, default: &str| -> Vec<u64> {
+        std::env::var(name).unwrap_or(default.into()).split(',').map(|it| it.parse().unwrap()).collect()
+    };
+    for percent in list("USED", "65,80,90") {
+        for fault in list("FAULTS", "0,1,2,3,4,5").into_iter().map(|place| Fault::ALL[place as usize]) {
+            let waits: Vec<_> = std::thread::scope(|scope| {
+                let seeds = list("SEEDS", "11,12,13,14,15,16,17,18,19,20").into_iter();
+                let runs = Vec::from_iter(seeds.map(|seed| scope.spawn(move || play(seed, percent as u32, fault))));
+                runs.into_iter().map(|run| run.join().unwrap()).collect()
+            });
             println!("{percent}% used, {fault:?}: the longest wait and the last median: {waits:.2?}");
         }
     }

@@ -94,3 +94,13 @@ fn sealed_mail_that_is_released_ahead_of_its_predecessor_is_caught() {
 fn taking_a_mailboxs_word_for_a_delivery_is_caught() {
     assert_caught_with_mailboxes(Bug::TrustMailbox, Promise::ExactlyOnce);
 }
+
+#[test]
+fn pings_beyond_the_budget_are_caught() {
+    assert_caught(Bug::PingsAreFree, Promise::Progress);
+}
+
+#[test]
+fn an_estimate_that_never_comes_back_is_caught() {
+    assert_caught(Bug::LagNeverFades, Promise::Progress);
+}

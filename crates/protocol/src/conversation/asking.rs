@@ -7,6 +7,7 @@
 use crate::links::{backoff, jitter};
 use crate::wire::Control;
 use crate::{OfficeTuning, Time};
+use splitmesh_planted::{Bug, is_planted};
 
 const PROBES_A_REVIEW: u32 = 128;
 const LEAST_HALF_LIFE: Time = Time::from_secs(1);
@@ -47,7 +48,7 @@ impl Asking {
     /// It halves each time that an answer so late could have come, and has not.
     pub fn lag(&self, now: Time) -> Time {
         let (mut lag, mut at) = (self.lag, self.lag_seen_at);
-        while !lag.is_zero() && !matches!(self.state, State::Asking { .. }) {
+        while !lag.is_zero() && !is_planted(Bug::LagNeverFades) && !matches!(self.state, State::Asking { .. }) {
             at += LEAST_HALF_LIFE + lag * 3 / 2;
             if now < at {
                 break;
@@ -106,12 +107,12 @@ impl Asking {
         is_spent
     }
 
-    /// The frame numbered `count` has asked. Its lanes explain `round_trip`, and a probe pauses at most `longest`.
+    /// The frame numbered `count` has asked. Its lanes explain `round_trip`, late relays `patience` more, and a probe pauses at most `longest`.
     pub fn on_asked(
         &mut self,
         now: Time,
         count: u64,
-        (round_trip, longest): (Time, Time),
+        (round_trip, patience, longest): (Time, Time, Time),
         tuning: &OfficeTuning,
         rng: &mut fastrand::Rng,
     ) {
@@ -120,7 +121,7 @@ impl Asking {
             self.timed.get_or_insert((count, now + round_trip));
         }
         (self.lag, self.lag_seen_at) = (self.lag(now), now);
-        let timeout = round_trip * 5 / 4 + tuning.answer_grace() + self.lag * 3 / 2;
+        let timeout = round_trip * 5 / 4 + tuning.answer_grace() + (self.lag * 3 / 2).max(patience);
         self.state = match self.state {
             State::Idle => {
                 self.expected_at = now + round_trip;
@@ -161,6 +162,7 @@ impl Asking {
                 self.raise_lag(now, proven);
                 return;
             }
+            State::Asking { .. } if is_planted(Bug::LagNeverFades) => self.raise_lag(now, proven),
             State::Asking { .. } => {
                 self.lag = proven.max((self.lag + self.lag.min(now.saturating_sub(self.expected_at))) / 2);
                 self.lag_seen_at = now;
@@ -183,6 +185,11 @@ impl Asking {
         if let State::Asking { retry_at, .. } = &mut self.state {
             *retry_at = (*retry_at).max(now + self.lag);
         }
+    }
+
+    /// The next first ask takes few lanes again.
+    pub fn forget_need_of_lanes(&mut self) {
+        self.wide_until = Time::ZERO;
     }
 
     /// The peer is still receiving shares, so the ask is behind them in a queue, and the peer is not gone.
@@ -223,16 +230,16 @@ mod tests {
         let (tuning, mut rng) = (OfficeTuning::default(), fastrand::Rng::with_seed(0));
         let (mut asking, mut now) = (Asking::default(), Time::ZERO);
         for count in 1..50 {
-            asking.on_asked(now, count, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+            asking.on_asked(now, count, (ROUND_TRIP, Time::ZERO, Time::MAX), &tuning, &mut rng);
             now = asking.retry_at().unwrap() - Time::from_millis(1);
             asking.on_heard(now, count, &tuning);
         }
         assert_eq!(asking.lag(now), Time::ZERO);
 
-        asking.on_asked(now, 50, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+        asking.on_asked(now, 50, (ROUND_TRIP, Time::ZERO, Time::MAX), &tuning, &mut rng);
         now = asking.retry_at().unwrap();
         assert_eq!(asking.lanes(now, &tuning), Control::MAX_LANES);
-        asking.on_asked(now, 51, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+        asking.on_asked(now, 51, (ROUND_TRIP, Time::ZERO, Time::MAX), &tuning, &mut rng);
         asking.on_heard(now + ROUND_TRIP, 50, &tuning);
         asking.on_heard(now + ROUND_TRIP * 3, 51, &tuning);
         let lags = [1, 2, 20].map(|later| asking.lag(now + Time::from_secs(later)));
@@ -247,7 +254,7 @@ mod tests {
             for count in 1..=tries {
                 now = asking.retry_at().unwrap_or(now);
                 lanes.push(asking.lanes(now, &tuning));
-                asking.on_asked(now, count, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+                asking.on_asked(now, count, (ROUND_TRIP, Time::ZERO, Time::MAX), &tuning, &mut rng);
             }
             asking.on_heard(now + ROUND_TRIP, 2, &tuning);
             (lanes, asking.lanes(now + ROUND_TRIP, &tuning))

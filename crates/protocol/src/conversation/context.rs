@@ -164,6 +164,8 @@ pub(crate) enum Event {
     Log(LogEdit),
     /// It waits for [`Headroom::stamped_up_to`] to rise.
     AwaitsStamp,
+    /// So many frames go because of trouble.
+    Trouble(usize),
     Repaired,
     Evicted,
     Links(LinkHint),

@@ -293,6 +293,11 @@ impl Conversation {
 
     fn send_frame(&mut self, cx: &mut Context, asks: bool, is_probe: bool) {
         let (now, tuning, owed, echo) = (cx.now, cx.tuning, self.owed.take(), self.session.adopted());
+        // Late relays explain the last silence, with no need for jammers. An ask that is repeated still goes wide.
+        if cx.links.is_strained() {
+            self.asking.forget_need_of_lanes();
+            self.wide_until = Time::ZERO;
+        }
         let ask = if asks { self.asking.lanes(now, tuning) } else { 0 };
         let is_wide = std::mem::take(&mut self.receiver.repeats_grant) || now < self.wide_until;
         let unasked = if is_wide { Control::MAX_LANES } else { tuning.few_lanes };
@@ -347,6 +352,9 @@ impl Conversation {
         if asks || self.announcement == Announcement::Report {
             self.announcement = Announcement::None;
         }
+        if asks && self.asking.tries() > 0 && !is_probe || owed.is_some() && lanes.len() > tuning.few_lanes.into() {
+            cx.emit(Event::Trouble(lanes.len()));
+        }
         if asks {
             self.note_ask(cx, count, &lanes);
         }
@@ -387,7 +395,7 @@ impl Conversation {
         if self.asking.tries() == 0 {
             self.sender.note_poll(cx.now);
         }
-        self.asking.on_asked(cx.now, count, (round_trip, longest), tuning, &mut self.rng);
+        self.asking.on_asked(cx.now, count, (round_trip, cx.links.patience(cx.now), longest), tuning, &mut self.rng);
         self.receiver.ask_at = None;
     }
 

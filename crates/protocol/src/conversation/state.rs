@@ -239,11 +239,20 @@ impl Conversation {
         self.asking.reset();
     }
 
-    pub fn on_links_lost(&mut self, cx: &Context) {
-        if !self.is_stranger(cx.now, cx.tuning) {
+    /// Whether it awaits an answer, and when its peer was last heard. `None` if lost links are nothing to it.
+    pub fn need_of_report(&self, now: Time, tuning: &OfficeTuning) -> Option<(bool, Time)> {
+        let is_asked = self.asking.tries() > 0;
+        (is_asked || !self.is_stranger(now, tuning)).then(|| (is_asked, self.heard_at.unwrap_or_default()))
+    }
+
+    /// Returns whether a frame goes for that alone.
+    pub fn on_links_lost(&mut self, cx: &Context) -> bool {
+        let is_untold = !self.is_stranger(cx.now, cx.tuning) && self.report_sent != cx.links.report().version;
+        if is_untold {
             self.announcement = self.announcement.max(Announcement::Report);
         }
         self.asking.on_other_lanes(cx.now);
+        is_untold
     }
 
     /// For an operator that this office lacks: whether the peer has it, if it has had the time to tell.

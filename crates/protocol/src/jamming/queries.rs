@@ -5,7 +5,7 @@
 
 use super::short_links::ShortLinks;
 use crate::Time;
-use crate::link_manager::LinkManager;
+use crate::link_manager::{LinkManager, Purpose};
 use crate::wire::{Sequel, TransferId, Waybill};
 use splitmesh_flow::Slot;
 use splitmesh_roster::OfficeId;
@@ -52,7 +52,9 @@ impl Queries {
     }
 
     pub fn on_query(&mut self, now: Time, links: &mut LinkManager, from: OfficeId, through: Slot, query: &Waybill) {
-        if let Some(listing) = self.take_common(from, query) {
+        if let Some(listing) = self.take_common(from, query)
+            && links.affords(now, Purpose::Surveying, listing.slots.len())
+        {
             listing.slots.iter().for_each(|slot| links.ping(now, *slot));
             self.answers.push((now + PONGS_WITHIN, Listing { through, ..listing }));
         }

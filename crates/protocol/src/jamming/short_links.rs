@@ -3,7 +3,7 @@
 
 use super::dossier::MEMORY;
 use crate::Time;
-use crate::link_manager::LinkManager;
+use crate::link_manager::{LinkManager, Purpose};
 use splitmesh_flow::Slot;
 use std::collections::BTreeMap;
 
@@ -43,8 +43,7 @@ impl ShortLinks {
                 return has_lasted;
             }
             if let Sample::Sent = std::mem::replace(sample, Sample::Pinged) {
-                links.ping(now, slot);
-                return true;
+                return links.affords(now, Purpose::Surveying, 1).then(|| links.ping(now, slot)).is_some();
             }
             if let Some(ShortLink { reached, .. }) = self.known.get_mut(&slot) {
                 reached.truncate(REACHED_KEPT);

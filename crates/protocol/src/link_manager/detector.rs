@@ -3,14 +3,15 @@
 //! A late pong may only mean a full access link. It counts against its relay once later pings have been answered, by
 //! more relays than there are jammers, since those can answer a ping that is still in the queue.
 //!
-//! Late is not dead. Each time that relays of many operators answer late, the detector waits longer, and
-//! however often mail is late, it pings only so much on that account.
+//! Late is not dead. While relays of many operators answer late, the detector waits longer, and pings only as much as
+//! the budget allows.
 
-use super::lateness::Lateness;
+use super::budget::{Budget, Purpose};
+use super::delay::Delay;
 use super::table::{LinkTable, SlotLink, State};
 use crate::Time;
-use crate::links::{Links, RateLimit, jitter};
-use crate::tuning::{LinkTuning, Rate};
+use crate::links::{Links, jitter};
+use crate::tuning::LinkTuning;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{End, OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,12 +82,11 @@ pub(super) struct FailureDetector {
     doubted: BTreeSet<(u64, Slot)>,
     /// The highest ranks that have been answered, one for each relay.
     answers: Vec<Answer>,
-    /// By how much pongs have trailed those of later pings, or have come after their links were given up.
-    lateness: Lateness,
+    delay: Delay,
     /// What every pong is allowed for that.
     allowance: Time,
-    /// For pings that late mail prompts.
-    budget: RateLimit,
+    /// The office's. It is here since its prices follow that delay too.
+    pub budget: Budget,
     heard_at: Time,
     /// When the office first heard a relay after it took itself to be cut off. The end of time while it is.
     cut_ended_at: Time,
@@ -121,9 +121,9 @@ impl FailureDetector {
             batch: Default::default(),
             doubted: BTreeSet::new(),
             answers: Vec::new(),
-            lateness: Lateness::default(),
             allowance: Time::ZERO,
-            budget: RateLimit::default(),
+            budget: Budget::new(tuning.budget),
+            delay: Delay::default(),
             heard_at: Time::ZERO,
             cut_ended_at: Time::ZERO,
             unanswered_since: None,
@@ -172,6 +172,7 @@ impl FailureDetector {
 
     pub fn suspect(&mut self, now: Time, suspicion: Suspicion, table: &LinkTable, links: &mut Links) {
         let heard_at = |slot: &Slot| table.get(*slot).map(|entry| entry.heard_at);
+        let since = self.quiet_since(now);
         let slots = match suspicion {
             Suspicion::Question(slot) => {
                 self.ping(now, slot, table, links);
@@ -180,10 +181,10 @@ impl FailureDetector {
             Suspicion::LostShares(slots) => {
                 let is_trusted = |slot: &Slot| table.get(*slot).is_some_and(SlotLink::is_trusted);
                 let lost: BTreeSet<_> = slots.into_iter().filter(is_trusted).collect();
-                let mut slots = self.afford(now, lost.iter().copied().collect(), table);
+                let mut slots = self.afford(now, lost.iter().copied().collect(), since, table);
                 if outside_largest_operator(lost.iter().copied()) > links.jammers() * 2 {
                     let others = table.ends().iter().map(|end| end.slot).filter(|slot| !lost.contains(slot));
-                    slots.extend(self.afford(now, others.collect(), table));
+                    slots.extend(self.afford(now, others.collect(), since, table));
                 }
                 slots
             }
@@ -191,20 +192,23 @@ impl FailureDetector {
             Suspicion::MissingShares => {
                 self.next_sweep = now + self.tuning.stuck_pause;
                 let latest = |ends: &[End]| ends.iter().map(|end| end.slot).max_by_key(heard_at);
-                self.afford(now, table.ends_by_operator().filter_map(latest).collect(), table)
+                self.afford(now, table.ends_by_operator().filter_map(latest).collect(), since, table)
             }
             Suspicion::Hearsay(mut slots) => {
                 let (quiet, pause) = (self.tuning.ping_grace * 2, self.tuning.retry.longest);
                 slots.retain(|slot| {
                     let next = self.next_hearsay.entry(*slot).or_default();
-                    let is_due = heard_at(slot).is_some_and(|at| now >= (*next).max(at + quiet));
+                    let is_due = heard_at(slot).is_some_and(|at| now >= (*next).max(at + quiet))
+                        && table.get(*slot).is_some_and(SlotLink::is_trusted)
+                        && self.pings.get(slot).is_none_or(|ping| ping.doubt == Doubt::None)
+                        && self.budget.take(now, Purpose::Warning, 1);
                     *next = if is_due { now + pause } else { *next };
                     is_due
                 });
                 slots
             }
         };
-        self.ping_unheard(now, slots, self.quiet_since(now), table, links);
+        self.ping_unheard(now, slots, since, table, links);
     }
 
     /// A link that has spoken since then needs no ping.
@@ -212,19 +216,17 @@ impl FailureDetector {
         now.saturating_sub(self.tuning.ping_grace + self.allowance / 2)
     }
 
-    /// The budget holds one ping for each link.
-    fn budget_rate(&self, table: &LinkTable) -> Rate {
-        let burst = table.ends().len().max(1) as u32;
-        Rate { burst, interval: self.tuning.retry.longest / burst }
-    }
-
     /// Those that the budget has room for, the longest quiet first.
-    fn afford(&mut self, now: Time, slots: Vec<Slot>, table: &LinkTable) -> Vec<Slot> {
-        let (rate, since) = (self.budget_rate(table), self.quiet_since(now));
+    fn afford(&mut self, now: Time, slots: Vec<Slot>, since: Time, table: &LinkTable) -> Vec<Slot> {
         let heard_at = |slot: Slot| Some((table.get(slot).filter(|entry| entry.is_trusted())?.heard_at, slot));
         let undoubted = slots.into_iter().filter(|slot| !self.is_in_doubt(*slot)).filter_map(heard_at);
         let quiet: BTreeSet<_> = undoubted.filter(|(at, _)| *at <= since).collect();
-        quiet.into_iter().map(|(_, slot)| slot).take_while(|_| self.budget.take(now, rate)).collect()
+        quiet.into_iter().map(|(_, slot)| slot).take_while(|_| self.budget.take(now, Purpose::Rerouting, 1)).collect()
+    }
+
+    /// Links that are really lost bound these pings, unless relays are so late that live ones are taken for lost.
+    fn afford_if_strained(&mut self, now: Time, slots: Vec<Slot>, since: Time, table: &LinkTable) -> Vec<Slot> {
+        if self.budget.is_strained() { self.afford(now, slots, since, table) } else { slots }
     }
 
     /// Sends a ping that only measures, and will leave the office at `leaves_at`. The link must have none out.
@@ -236,7 +238,7 @@ impl FailureDetector {
 
     /// Its relays were out and are prompt again, so their late pongs say nothing of how long to wait for the next.
     pub fn on_outage_ended(&mut self, operator: OperatorId) {
-        self.lateness.forget(operator);
+        self.delay.forget(operator);
     }
 
     pub fn on_new_link(&mut self, slot: Slot) {
@@ -262,17 +264,18 @@ impl FailureDetector {
     /// For the answer to the slot's ping, which took `lag` longer than usual.
     pub fn on_pong(&mut self, now: Time, slot: Slot, lag: Time, table: &LinkTable, jammers: usize) {
         let Some(ping) = self.pings.remove(&slot) else { return };
-        let late = match ping.doubt {
-            Doubt::Overtaken { lag: others_lag, .. } => Some(lag.saturating_sub(others_lag)),
-            _ => Some(lag).filter(|_| table.get(slot).is_some_and(|it| !it.is_trusted() || it.since > ping.sent_at)),
-        };
-        // Those that a cut has held up say nothing of the next ones. Not every cut is noticed, so long delays are
-        // believed by steps, and one longer than any that is allowed for was an outage.
-        let is_lateness = |late: &Time| !late.is_zero() && *late < self.tuning.memory + ping.allowance;
-        if let Some(late) = late.filter(|late| is_lateness(late) && ping.sent_at >= self.cut_ended_at) {
-            let most = (self.tuning.timeout + ping.allowance).min(self.tuning.memory);
-            self.lateness.note(now, slot, late.min(most), self.tuning.memory);
-            self.next_check = self.next_check.min(now + self.tuning.check_pause());
+        // Pongs that a cut has held up say nothing of the next ones. Not every cut is noticed, so long delays are believed
+        // by steps, and one longer than any that is allowed for was an outage. A cut lets no pong overtake another.
+        if ping.sent_at >= self.cut_ended_at && lag < self.tuning.memory + ping.allowance {
+            let trailed = match ping.doubt {
+                Doubt::Overtaken { lag: others_lag, .. } => lag.saturating_sub(others_lag),
+                _ if table.get(slot).is_some_and(|it| !it.is_trusted() || it.since > ping.sent_at) => lag,
+                _ => Time::ZERO,
+            };
+            let step = trailed.clamp(self.tuning.ping_grace, self.tuning.timeout.max(self.tuning.ping_grace));
+            let late = lag.min(ping.allowance + step).min(self.tuning.memory);
+            self.delay.note(slot, late, now + self.tuning.timeout * 2 + late * 2, jammers);
+            self.review_delay(now, table, jammers);
         }
         self.doubted.remove(&(ping.rank, slot));
         // A probe that was put in doubt later has a rank from then, and says nothing of the pings in between.
@@ -347,7 +350,7 @@ impl FailureDetector {
         let undoubted = table.ends().iter().map(|end| end.slot).filter(|slot| !self.pings.contains_key(slot));
         let heard: BTreeSet<_> = undoubted.filter_map(|slot| Some((table.get(slot)?.heard_at, slot))).collect();
         for (_, slot) in heard.into_iter().rev().take(2 * links.jammers() + 1) {
-            self.budget.charge(now, self.budget_rate(table));
+            self.budget.charge(now, 1);
             self.ping(now, slot, table, links);
         }
     }
@@ -356,9 +359,12 @@ impl FailureDetector {
     /// those `under_way` may be dead too. The longer a doubt has lasted `since`, the likelier that all are only late.
     fn ping_for_comparison(&mut self, now: Time, under_way: usize, since: Time, table: &LinkTable, links: &mut Links) {
         if now >= self.next_comparison {
-            self.next_comparison = now + (self.tuning.ping_grace * 2).max((now - since) / 2);
-            for _ in 0..(links.jammers() + 2).saturating_sub(under_way).max(1) {
-                self.budget.charge(now, self.budget_rate(table));
+            self.next_comparison =
+                now + (self.tuning.ping_grace * 2).max((now - since) / 2).max(self.budget.delay() * 2);
+            // One always goes, or a doubt could never end.
+            let is_poor = !self.budget.allows(now, Purpose::Rerouting) && self.budget.is_strained();
+            for _ in 0..if is_poor { 1 } else { (links.jammers() + 2).saturating_sub(under_way).max(1) } {
+                self.budget.charge(now, 1);
                 self.ping_next_operator(now, table, links);
             }
         }
@@ -397,6 +403,12 @@ impl FailureDetector {
         }
     }
 
+    fn review_delay(&mut self, now: Time, table: &LinkTable, jammers: usize) {
+        let late = self.delay.estimate(now, jammers);
+        self.budget.follow(now, table.len(), late);
+        self.allowance = self.tuning.allowance(late);
+    }
+
     fn check(&mut self, now: Time, table: &mut LinkTable, links: &mut Links) {
         let tuning = self.tuning;
         // An office that is late for this may be as late in reading its pongs.
@@ -409,7 +421,7 @@ impl FailureDetector {
                 self.ping_next_operator(now, table, links);
             }
         }
-        self.allowance = self.lateness.shared(now, links.jammers(), table.operator_count() / 3) * 2;
+        self.review_delay(now, table, links.jammers());
         let allowance = self.allowance.max(own_lateness * 2);
         let mut unmatched: Option<(u64, Time)> = None;
         for (rank, slot) in std::mem::take(&mut self.doubted) {
@@ -488,12 +500,14 @@ impl FailureDetector {
                 siblings.iter().for_each(|slot| table.on_silence(now, *slot));
                 losses.extend(siblings.into_iter().map(|slot| Loss { slot, pinged_at: Some(pinged_at) }));
                 self.recent_losses.retain(|slot, _| slot.operator != operator);
+                self.budget.refund(now, quorum * 2);
             } else {
                 let (doubted, others): (Vec<_>, Vec<_>) =
                     siblings.into_iter().partition(|slot| self.is_in_doubt(*slot));
                 suspects.extend(self.rng.choose_multiple(others, quorum.saturating_sub(silent + doubted.len())));
             }
         }
+        let suspects = self.afford_if_strained(now, suspects, since, table);
         self.ping_unheard(now, suspects, since, table, links);
         self.search_if_due(now, since, table, links);
     }
@@ -510,7 +524,7 @@ impl FailureDetector {
             && self.search.is_none_or(|(began, _)| now >= began + memory);
         let has_outage = outside_largest_operator(self.unsearched.keys().copied()) > jammers * 2;
         // While those that were given up turn out to be late, a search would only add to their load.
-        if !(are_scattered || has_outage) || self.lateness.shared(now, jammers, 0) >= self.tuning.probe_wait() {
+        if !(are_scattered || has_outage) || self.budget.delay() >= self.tuning.probe_wait() {
             return;
         }
         if let Some((_, ends_at)) = self.search.filter(|(_, ends_at)| now < *ends_at) {
@@ -522,9 +536,10 @@ impl FailureDetector {
         self.search =
             Some((now, now + self.patience_for(farthest).min(self.tuning.timeout) + self.tuning.check_pause()));
         self.unsearched.clear();
-        if has_outage {
-            self.budget = RateLimit::default();
+        if has_outage && !self.budget.is_strained() {
+            self.budget.refund(now, slots.len() * 2);
         }
+        let slots = self.afford_if_strained(now, slots, since, table);
         self.ping_unheard(now, slots, since, table, links);
     }
 

@@ -4,6 +4,7 @@ mod revival;
 mod seeds;
 mod spares;
 
+use super::budget::{Budget, Purpose};
 use super::detector::FailureDetector;
 use super::fleet::{Fleet, quota};
 use super::lateness::Lateness;
@@ -20,6 +21,9 @@ use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
+/// TCP's, TLS's and the greeting's.
+const FRAMES_OF_A_DIAL: usize = 4;
+
 #[derive(Default)]
 struct Operator {
     /// Its slots, in the order that the office links to them.
@@ -35,7 +39,7 @@ struct Operator {
 pub(super) struct Surroundings<'a> {
     pub table: &'a mut LinkTable,
     pub links: &'a mut Links,
-    pub detector: &'a FailureDetector,
+    pub detector: &'a mut FailureDetector,
     pub uplink: &'a Pacer,
     pub has_settled: bool,
 }
@@ -312,7 +316,7 @@ impl Dialler {
             table,
             is_eager,
             is_leisurely: false,
-            patience: tuning.timeout.max(self.dial_times.shared(now, jammers, 0) * 2),
+            patience: tuning.timeout.max(self.dial_times.shared(now, jammers) * 2),
             grace: match () {
                 _ if outcome.shortfall.is_ending => self.grace,
                 _ if is_eager => Time::ZERO,
@@ -339,7 +343,14 @@ impl Dialler {
         round.is_leisurely = self.has_been_whole;
         outcome.pings = self.revival.revive(&mut round, silent, is_needed, detector, jammers, &tuning, &mut self.rng);
         self.spares.dial_demanded(&mut round, &self.tuning);
-        outcome.bytes = self.dial_queued(&mut round, under_way, uplink, links);
+        // An office that is starting, or cannot send, has no other use for the network.
+        let mut budget = Some(&mut detector.budget).filter(|_| has_settled && live >= self.few_links.min(slots));
+        let wanted_pings = outcome.pings.len();
+        outcome
+            .pings
+            .retain(|_| budget.as_mut().is_none_or(|budget| budget.take_if_strained(now, Purpose::Rerouting, 1)));
+        round.come_back_within(if outcome.pings.len() < wanted_pings { tuning.dial_ahead } else { Time::MAX });
+        outcome.bytes = self.dial_queued(&mut round, under_way, (uplink, budget), links);
         self.seeds.dial(&mut round, links, &tuning, &mut self.rng);
         let reopened_at = |operator| self.operators.get(&operator).map_or(Time::ZERO, |it: &Operator| it.reopened_at);
         spares::shed(&mut round, links, reopened_at, &self.tuning);
@@ -448,7 +459,13 @@ impl Dialler {
 
     /// Keeps the handshakes under way to what the uplink can carry soon, so that mail need not wait behind them.
     /// Returns the bytes that mail has to make room for.
-    fn dial_queued(&mut self, round: &mut Round, under_way: usize, uplink: &Pacer, links: &mut Links) -> usize {
+    fn dial_queued(
+        &mut self,
+        round: &mut Round,
+        under_way: usize,
+        (uplink, mut budget): (&Pacer, Option<&mut Budget>),
+        links: &mut Links,
+    ) -> usize {
         let (now, tuning, bytes) = (round.now, &self.tuning, self.tuning.rates.handshake_bytes);
         let first = self.first_dials() * self.operators.len();
         // A dial takes three round trips.
@@ -472,7 +489,14 @@ impl Dialler {
             round.come_back_within(tuning.dial_ahead.max(self.next_leisurely_dial.saturating_sub(now)));
         }
         let mut dialled = 0;
-        for (_, slot) in round.queue.drain(..).take(room) {
+        for (place, slot) in std::mem::take(&mut round.queue).into_iter().take(room) {
+            // A scout always goes, since it finds the end of an outage.
+            if budget.as_mut().is_some_and(|it| !it.take_if_strained(now, Purpose::Rerouting, FRAMES_OF_A_DIAL))
+                && place > 0
+            {
+                round.come_back_within(tuning.dial_ahead);
+                break;
+            }
             if round.table.get(slot).is_none_or(|entry| entry.since < now || entry.state == State::Down) {
                 round.table.dial(now, slot, links, &mut self.rng);
                 dialled += 1;

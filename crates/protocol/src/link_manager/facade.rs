@@ -47,6 +47,7 @@ impl LinkManager {
             if let Frame::Deliver { from, via, body } = frame
                 && self.serves()
             {
+                self.detector.budget.earn(cost_on_link(len));
                 self.measure_downlink(now);
                 delivery = Some(Delivery { from, back: Lane { first: slot, second: via }, body });
             }
@@ -98,6 +99,7 @@ impl LinkManager {
         let Some(link) = self.table.live_link(first).filter(|_| self.serves()) else { return 0 };
         self.rates.on_sent(now, cost);
         self.links.send(link, (link, peer), frame);
+        self.detector.budget.earn(cost);
         self.measure(now, first, Direction::Up);
         cost
     }

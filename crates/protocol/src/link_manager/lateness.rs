@@ -1,8 +1,9 @@
-//! How late honest relays have lately been, so that a busy office or network is not taken for dead relays.
+//! How long honest relays have lately taken over a dial, so that a thin link is not taken for dead relays. At a start no
+//! pong has come that could tell.
 
 use crate::Time;
-use splitmesh_flow::{OperatorId, Slot};
-use std::collections::{BTreeMap, BTreeSet};
+use splitmesh_flow::Slot;
+use std::collections::BTreeMap;
 
 /// Each slot's worst recent delay, and until when it counts.
 #[derive(Default)]
@@ -18,28 +19,19 @@ impl Lateness {
         }
     }
 
-    pub fn forget(&mut self, operator: OperatorId) {
-        self.0.retain(|slot, _| slot.operator != operator);
-    }
-
-    /// The most that has been reached by more than `jammers` relays, so that jammers cannot raise it, and at more than
-    /// so many `operators`.
-    pub fn shared(&mut self, now: Time, jammers: usize, operators: usize) -> Time {
+    /// The most that has been reached by more than `jammers` relays, so that jammers cannot raise it.
+    pub fn shared(&mut self, now: Time, jammers: usize) -> Time {
         self.0.retain(|_, (_, until)| now < *until);
-        let mut delays: Vec<_> = self.0.iter().map(|(slot, (late, _))| (*late, slot.operator)).collect();
-        delays.sort_unstable_by(|a, b| b.cmp(a));
-        let mut seen = BTreeSet::new();
-        let is_shared = |&(rank, (_, operator)): &(usize, (Time, OperatorId))| {
-            seen.insert(operator);
-            rank >= jammers && seen.len() > operators
-        };
-        delays.into_iter().enumerate().find(is_shared).map_or(Time::ZERO, |(_, (late, _))| late)
+        let mut delays: Vec<_> = self.0.values().map(|(late, _)| *late).collect();
+        delays.sort_unstable();
+        delays.into_iter().nth_back(jammers).unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use splitmesh_flow::OperatorId;
 
     const MEMORY: Time = Time::from_secs(10);
 
@@ -48,9 +40,8 @@ mod tests {
         let (mut lateness, second) = (Lateness::default(), Time::from_secs(1));
         let slot = |index| Slot { operator: OperatorId(0), index };
         (0..60).for_each(|turn| lateness.note(Time::ZERO, slot(turn % 6), 9 * second, MEMORY));
-        assert_eq!(lateness.shared(second, 6, 0), Time::ZERO);
+        assert_eq!(lateness.shared(second, 6), Time::ZERO);
         lateness.note(second, slot(6), second, MEMORY);
-        assert_eq!(lateness.shared(second, 6, 1), Time::ZERO);
-        assert_eq!([second, MEMORY + 5 * second].map(|now| lateness.shared(now, 6, 0)), [second, Time::ZERO]);
+        assert_eq!([second, MEMORY + 5 * second].map(|now| lateness.shared(now, 6)), [second, Time::ZERO]);
     }
 }

@@ -1,7 +1,7 @@
 //! What the rest of an office asks of its links, and tells them of its mail.
 
 use super::detector::Suspicion;
-use super::{Fleet, LinkManager, OperatorStatus};
+use super::{Fleet, LinkManager, OperatorStatus, Purpose};
 use crate::wire::{LinkReport, Refusal};
 use crate::{LinkId, Time};
 use splitmesh_flow::{End, OperatorId, Slot};
@@ -146,6 +146,31 @@ impl LinkManager {
             }
         };
         self.fleet.by_operator().map(status).collect()
+    }
+
+    /// How much longer than its path explains mail waits before it is asked after or repaired.
+    pub fn patience(&self, now: Time) -> Time {
+        self.detector.budget.patience(now)
+    }
+
+    /// Whether relays are so late that the network, or this office, must be short of something.
+    pub fn is_strained(&self) -> bool {
+        self.detector.budget.is_strained()
+    }
+
+    /// When the budget has room for frames of that purpose.
+    pub fn affords_at(&self, now: Time, purpose: Purpose) -> Time {
+        self.detector.budget.allows_at(now, purpose)
+    }
+
+    /// For frames that have a pace of their own. They are paid for while relays are late, and otherwise just go.
+    pub fn affords(&mut self, now: Time, purpose: Purpose, frames: usize) -> bool {
+        self.detector.budget.take_if_strained(now, purpose, frames)
+    }
+
+    /// For frames that go because of trouble.
+    pub fn charge(&mut self, now: Time, frames: usize) {
+        self.detector.budget.charge(now, frames);
     }
 
     /// Shares that went by these slots have not arrived.

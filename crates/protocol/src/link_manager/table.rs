@@ -44,6 +44,11 @@ impl LinkTable {
         self.slots.get(&slot)
     }
 
+    /// The slots that it has tried.
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
     /// In no fixed order.
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &SlotLink)> {
         self.slots.iter().map(|(slot, entry)| (*slot, entry))

@@ -20,6 +20,7 @@ mod pool;
 mod probes;
 mod receive_memory;
 mod refusals;
+mod reports;
 mod resuming;
 mod schedule;
 mod sealing_keys;
@@ -69,6 +70,7 @@ pub struct Office {
     findings: FindingsDesk,
     mailroom: Mailroom,
     key_upkeep: sealing_keys::KeyUpkeep,
+    untold_peers: reports::UntoldPeers,
     lost_receipts: lost_receipts::LostReceipts,
     deadlines: deadlines::Deadlines,
     conversations: conversations::Conversations,

@@ -120,6 +120,7 @@ impl Office {
             planner: Planner::default(),
             events: Events::default(),
             tasks: Tasks::default(),
+            untold_peers: Default::default(),
             rules,
             can_plan: OnceCell::new(),
             counters: OfficeCounters::default(),
@@ -293,6 +294,7 @@ impl Office {
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
             Event::Log(edit) => self.resuming.edit(edit),
             Event::AwaitsStamp => self.deadlines.stamps.hurry(),
+            Event::Trouble(frames) => self.links.charge(now, frames),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => {

@@ -15,6 +15,7 @@ pub struct LinkTuning {
     /// How much a pacer hands over ahead of its link. More means fewer wake-ups, and a longer wait for urgent frames.
     pub pace_ahead: Time,
     pub rates: RateTuning,
+    pub budget: BudgetTuning,
 
     // Liveness.
     /// One ping, to the next operator in turn. It also compares rosters.
@@ -67,6 +68,7 @@ impl Default for LinkTuning {
         Self {
             pace_ahead: ms(16),
             rates: RateTuning::default(),
+            budget: BudgetTuning::default(),
 
             ping_interval: seconds(3),
             ping_grace: ms(200),
@@ -111,6 +113,12 @@ impl Tuning {
 impl LinkTuning {
     /// TCP probes a link that has been idle for so long. Some address translators forget one after four minutes.
     pub const KEEPALIVE: Time = seconds(220);
+
+    /// What a pong is allowed while relays are `late`. Under strain packets are lost, and TCP's pauses double, so it grows
+    /// fast at first: a live link that is given up costs reports, a search and a dial.
+    pub(crate) fn allowance(&self, late: Time) -> Time {
+        late * 2 + (late.saturating_sub(self.budget.strain / 2) * 12).min(self.timeout)
+    }
 
     /// Between verdicts on pongs that are overdue, and so between the bunches in which links are lost.
     pub(crate) fn check_pause(&self) -> Time {
@@ -165,6 +173,45 @@ impl Backoff {
 
     pub(crate) fn at_most(self, longest: Time) -> Self {
         Self { longest: self.longest.min(longest), ..self }
+    }
+}
+
+/// The account that pays for what an office sends because of trouble.
+#[derive(Clone, Copy, Debug)]
+pub struct BudgetTuning {
+    /// It holds so many frames for each link, and for at least so many links: enough to search them all and tell peers.
+    pub frames_a_link: usize,
+    pub fewest_links: usize,
+    /// Time alone fills it in this long.
+    pub refill: Time,
+    /// The traffic that earns one, with its headers.
+    pub bytes_for_a_frame: usize,
+    /// Relays that are this late are taken to be short of something. A frame then costs five, and never more than the highest.
+    pub strain: Time,
+    pub highest_price: u32,
+    /// The pings for rates that time alone allows, and the traffic that earns one more: before that strain, and under it.
+    pub probes: super::Rate,
+    pub bytes_for_a_probe: [usize; 2],
+}
+
+impl Default for BudgetTuning {
+    fn default() -> Self {
+        Self {
+            frames_a_link: 2,
+            fewest_links: 64,
+            refill: seconds(60),
+            bytes_for_a_frame: 4096,
+            strain: ms(100),
+            highest_price: 200,
+            probes: super::Rate { burst: 32, interval: ms(333) },
+            bytes_for_a_probe: [2048, 32_768],
+        }
+    }
+}
+
+impl BudgetTuning {
+    pub fn depth_for(&self, links: usize) -> usize {
+        self.frames_a_link * links.max(self.fewest_links)
     }
 }
 

@@ -60,8 +60,10 @@ impl Sender {
             let listed: Option<&TransferAck> = listed(transfer);
             // One with nothing to send and nothing on its way is overdue, whatever brought that about.
             let spent = (!transfer.has_unsent()).then(LastSent::default);
-            let Some(last) =
-                transfer.last_sent.or(spent).filter(|last| cx.now >= last.ack_due(path.lag) && answered > last.count)
+            let Some(last) = transfer
+                .last_sent
+                .or(spent)
+                .filter(|last| cx.now >= last.overdue_at(cx, path.lag) && answered > last.count)
             else {
                 continue;
             };

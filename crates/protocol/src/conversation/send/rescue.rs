@@ -76,7 +76,9 @@ impl Sender {
             }
             // Only an ack shows that it has still gained nothing.
             Plight::LosesShares => {
-                let due = transfer.stalled_since.map(|stalled| stalled.max(since) + doubled(most + path.lag * 4));
+                let due = transfer
+                    .stalled_since
+                    .map(|stalled| stalled.max(since) + doubled(most + path.lag.max(cx.links.patience(cx.now)) * 4));
                 due.filter(|due| *due <= self.recipient.acked_at()).unwrap_or(Time::MAX)
             }
         }

@@ -540,7 +540,7 @@ impl Sender {
             .transfers
             .iter()
             .filter(is_waiting)
-            .filter_map(|transfer| Some(transfer.last_sent?.ack_due(lag)))
+            .filter_map(|transfer| Some(transfer.last_sent?.overdue_at(cx, lag)))
             .min();
         // The longer a recipient's line, the more rarely each in it asks.
         let is_in_line = !is_urgent

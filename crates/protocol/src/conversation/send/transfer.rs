@@ -60,6 +60,11 @@ impl LastSent {
     pub fn ack_due(&self, lag: Time) -> Time {
         self.ack_due + lag * 3 / 2
     }
+
+    /// The same, or later if relays are.
+    pub fn overdue_at(&self, cx: &Context, lag: Time) -> Time {
+        self.ack_due(lag).max(self.ack_due + cx.links.patience(cx.now))
+    }
 }
 
 pub(super) struct Transfer {

@@ -1,0 +1,105 @@
+//! After the last fault a network is as it was (R29): steady mail waits no longer than in a control, and no office
+//! pings beyond its budget. The control is the same network after both offices have restarted, which ends every estimate.
+
+use super::settles;
+use super::traffic::FOCUS;
+use crate::check::Promise;
+use crate::sim::Sim;
+use crate::workload::{Action, Node, Target};
+use anyhow::Result;
+use splitmesh_protocol::wire::Frame;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+const NOTES: usize = 24;
+/// Estimates get so long to come back before each run of notes. Jammers make single runs uneven, so the best counts.
+const REST: Duration = Duration::from_secs(20);
+const RUNS: usize = 4;
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const HEADERS: usize = 128;
+/// The pings that confirm an office's rules and its time are outside the budget.
+const OTHER_PINGS_A_SECOND: f64 = 5.0;
+
+pub fn check(sim: &mut Sim) -> Result<()> {
+    let first = sim.send(FOCUS.0, FOCUS.1, 100);
+    sim.run_until(LONGEST_WAIT, |sim| sim.wait_of(first).is_some());
+    // Each leaves before the receipt of the last.
+    let gap = sim.wait_of(first).unwrap_or(LONGEST_WAIT);
+    let after_faults = quickest_run(sim, gap);
+    let everyone = Vec::from_iter(0..sim.offices());
+    if !settles(sim, &everyone) {
+        return Ok(());
+    }
+    for office in [FOCUS.0, FOCUS.1].map(|office| Target::Node(Node::Office(office))) {
+        sim.act(Action::Kill(office))?;
+        sim.act(Action::Start(office))?;
+    }
+    let control = median_wait(sim, gap).max(median_wait(sim, gap));
+    if after_faults > control * 3 / 2 + Duration::from_millis(50) {
+        let what =
+            format!("notes still wait {after_faults:.2?} after the last fault, and {control:.2?} after a restart");
+        sim.checker.breach(Promise::Progress, what);
+    }
+    settles(sim, &everyone);
+    Ok(())
+}
+
+fn quickest_run(sim: &mut Sim, gap: Duration) -> Duration {
+    (0..RUNS).map(|_| median_wait(sim, gap)).min().unwrap_or_default()
+}
+
+fn median_wait(sim: &mut Sim, gap: Duration) -> Duration {
+    sim.run_for(REST);
+    let (began, seen) = (sim.now(), watch_frames(sim));
+    let send = |_| {
+        let row = sim.send(FOCUS.0, FOCUS.1, 100);
+        sim.run_for(gap);
+        row
+    };
+    let rows = Vec::from_iter((0..NOTES).map(send));
+    sim.run_until(LONGEST_WAIT, |sim| sim.wait_of(rows[NOTES - 1]).is_some());
+    sim.set_filter(None);
+    if let Ok(seen) = seen.lock() {
+        check_pings(sim, &seen, sim.now() - began);
+    }
+    let mut waits = Vec::from_iter(rows.iter().map(|row| sim.wait_of(*row).unwrap_or(LONGEST_WAIT)));
+    waits.sort_unstable();
+    waits[NOTES / 2]
+}
+
+struct Seen {
+    /// By office.
+    pongs: Vec<usize>,
+    bytes_between_offices: usize,
+}
+
+fn watch_frames(sim: &mut Sim) -> Arc<Mutex<Seen>> {
+    let seen = Arc::new(Mutex::new(Seen { pongs: vec![0; sim.offices()], bytes_between_offices: 0 }));
+    let shared = seen.clone();
+    sim.set_filter(Some(Box::new(move |node, frame| {
+        match (node, frame, shared.lock()) {
+            (Node::Office(office), Frame::Pong { .. }, Ok(mut seen)) => seen.pongs[office] += 1,
+            (_, Frame::Forward { body, .. }, Ok(mut seen)) => seen.bytes_between_offices += body.len() + HEADERS,
+            _ => {}
+        }
+        true
+    })));
+    seen
+}
+
+fn check_pings(sim: &mut Sim, seen: &Seen, time: Duration) {
+    let budget = sim.options.tuning.links.budget;
+    let (depth, bytes) = (budget.depth_for(sim.workload().relays.len()) as f64, seen.bytes_between_offices as f64);
+    let for_trouble = depth * (1.0 + time.div_duration_f64(budget.refill)) + bytes / budget.bytes_for_a_frame as f64;
+    let for_rates = f64::from(budget.probes.burst)
+        + time.div_duration_f64(budget.probes.interval)
+        + bytes / budget.bytes_for_a_probe[0] as f64;
+    for (office, &pongs) in seen.pongs.iter().enumerate() {
+        let members = sim.workload().offices[office].members.max(1) as f64;
+        let allowed = (for_trouble + for_rates + OTHER_PINGS_A_SECOND * time.as_secs_f64()) * members;
+        if pongs as f64 > allowed {
+            let what = format!("office {office} had {pongs} pongs in {time:.1?}, and its budget allows {allowed:.0}");
+            sim.checker.breach(Promise::Progress, what);
+        }
+    }
+}

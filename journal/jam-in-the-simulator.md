@@ -1,7 +1,7 @@
 # The jam in the simulator
 
 At scale, [mail stalled for 21 and 127 s](zone-outage-at-scale.md#the-jam) after a fault that was over in seconds. An independent tester (a model) then showed a jam on three cores: with packets passing one forwarder
-that is 80% used, an operator's silence of 8 s jammed the network until the load ended. That depended on the seed and the cores. The simulator had no loss of packets, so it could not play that case. Now it does, in 9 s of one core. **Nothing is cured yet.**
+that is 80% used, an operator's silence of 8 s jammed the network until the load ended. That depended on the seed and the cores. The simulator had no loss of packets, so it could not play that case. Now it does, in 9 s of one core. [The cure](budget-for-trouble.md) came later.
 
 ## The model
 

@@ -94,10 +94,6 @@ impl LinkTable {
         self.scattered_losses
     }
 
-    pub fn operator_count(&self) -> usize {
-        self.operators.len()
-    }
-
     pub fn operator(&self, operator: OperatorId) -> OperatorLinks {
         self.operators.get(&operator).copied().unwrap_or_default()
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 const NOTES: usize = 24;
 /// Estimates get so long to come back before each run of notes. Jammers make single runs uneven, so the best counts.
 const REST: Duration = Duration::from_secs(20);
-const RUNS: usize = 4;
+const RUNS: usize = 3;
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const HEADERS: usize = 128;
 /// The pings that confirm an office's rules and its time are outside the budget.
@@ -30,17 +30,30 @@ pub fn check(sim: &mut Sim) -> Result<()> {
     if !settles(sim, &everyone) {
         return Ok(());
     }
-    for office in [FOCUS.0, FOCUS.1].map(|office| Target::Node(Node::Office(office))) {
-        sim.act(Action::Kill(office))?;
-        sim.act(Action::Start(office))?;
-    }
-    let control = median_wait(sim, gap).max(median_wait(sim, gap));
-    if after_faults > control * 3 / 2 + Duration::from_millis(50) {
+    restart(sim, FOCUS.0)?;
+    restart(sim, FOCUS.1)?;
+    let mut control = Duration::ZERO;
+    let is_about_as_slow = |_| {
+        control = control.max(median_wait(sim, gap));
+        after_faults <= control * 3 / 2 + Duration::from_millis(50)
+    };
+    if !(0..RUNS).any(is_about_as_slow) {
         let what =
             format!("notes still wait {after_faults:.2?} after the last fault, and {control:.2?} after a restart");
         sim.checker.breach(Promise::Progress, what);
     }
     settles(sim, &everyone);
+    Ok(())
+}
+
+fn restart(sim: &mut Sim, office: usize) -> Result<()> {
+    let (seats, target) = (sim.seats().into_iter().filter(|seat| seat.0 == office), Target::Node(Node::Office(office)));
+    if seats.clone().count() == 0 {
+        return sim.act(Action::Kill(target)).and_then(|()| sim.act(Action::Start(target)));
+    }
+    sim.cut_all_members(office);
+    sim.run_for(Duration::from_secs(1));
+    seats.for_each(|seat| sim.restart_member(seat));
     Ok(())
 }
 
@@ -95,7 +108,7 @@ fn check_pings(sim: &mut Sim, seen: &Seen, time: Duration) {
         + time.div_duration_f64(budget.probes.interval)
         + bytes / budget.bytes_for_a_probe[0] as f64;
     for (office, &pongs) in seen.pongs.iter().enumerate() {
-        let members = sim.workload().offices[office].members.max(1) as f64;
+        let members = sim.seats().iter().filter(|seat| seat.0 == office).count().max(1) as f64;
         let allowed = (for_trouble + for_rates + OTHER_PINGS_A_SECOND * time.as_secs_f64()) * members;
         if pongs as f64 > allowed {
             let what = format!("office {office} had {pongs} pongs in {time:.1?}, and its budget allows {allowed:.0}");

@@ -99,8 +99,8 @@ def hold_packets(tun: int, delay_s: float) -> None:
             os.write(tun, held.popleft()[1])
 
 
-def delay_beneath_tcp(delay_ms: float, api_port: int) -> None:
-    """Sends all packets but the clients' through a device that gives them back later."""
+def delay_beneath_tcp(delay_ms: float) -> None:
+    """Sends all packets through a device that gives them back later."""
     tun = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH", b"wire", IFF_TUN | IFF_NO_PI))
     multiprocessing.get_context("fork").Process(target=hold_packets, args=(tun, delay_ms / 1e3), daemon=True).start()
@@ -111,7 +111,6 @@ def delay_beneath_tcp(delay_ms: float, api_port: int) -> None:
         "ip link set wire up mtu 65535 txqueuelen 100000",
         "ip route add default dev wire table 100",
         "ip rule add pref 30 lookup local",
-        *(f"ip rule add pref 10 ipproto tcp {side} {api_port} lookup local" for side in ("sport", "dport")),
         "ip rule add pref 20 iif lo ipproto tcp lookup 100",
         "ip rule del pref 0",
     )
@@ -157,7 +156,7 @@ def disturb(lab_pid: int, at: Seconds, args: argparse.Namespace) -> dict[int, Co
     """Call once the network is up. Returns the counters at each second."""
     zero, api_port, device = time.monotonic() + 0.35, find_api_port(lab_pid), "wire" if args.delay_ms else "lo"
     if args.delay_ms:
-        delay_beneath_tcp(args.delay_ms, api_port)
+        run(*(f"ip rule add pref 10 ipproto tcp {side} {api_port} lookup local" for side in ("sport", "dport")))
     samples: dict[int, Counters] = {}
     speed = inf
     for second in range(at.steady, at.end + 1):
@@ -211,6 +210,8 @@ def main() -> int:
     if "JAM_HAS_NAMESPACE" not in os.environ:
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"JAM_HAS_NAMESPACE": "1"})
     run("ip link set lo up")
+    if args.delay_ms:
+        delay_beneath_tcp(args.delay_ms)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
         workload, record = Path(scratch, "workload"), Path(scratch, "record")
         at = write_workload(workload, args)

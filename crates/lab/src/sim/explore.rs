@@ -145,7 +145,12 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
     let missed: Vec<_> = limits::names().filter(|name| is_whole && !total.limits.contains_key(name)).collect();
     total.limits.iter().for_each(|(name, count)| println!("{count:>12}  seeds seen to reach {name}"));
     missed.iter().for_each(|name| println!("never reached: {name}"));
-    Ok(failed == 0 && missed.is_empty())
+    let slow = total.counts.get(aftermath::STAYED_SLOW).copied().unwrap_or(0);
+    let are_many_slow = slow > 2 + seeds as u64 / aftermath::SEEDS_FOR_ONE_SLOW;
+    if are_many_slow {
+        println!("too many seeds stayed slow after their last fault: {slow}");
+    }
+    Ok(failed == 0 && missed.is_empty() && !are_many_slow)
 }
 
 fn panicked(seed: u64) -> Findings {

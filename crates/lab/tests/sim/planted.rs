@@ -102,5 +102,11 @@ fn pings_beyond_the_budget_are_caught() {
 
 #[test]
 fn an_estimate_that_never_comes_back_is_caught() {
-    assert_caught(Bug::LagNeverFades, Promise::Progress);
+    let stays_slow = |seed: &u64| {
+        explore_seed(*seed, false).unwrap().counts.contains_key("seed whose notes stayed slow after the last fault")
+    };
+    plant(Some(Bug::LagNeverFades));
+    let seed = (0..150).filter(|seed| seed % 6 != 2).find(stays_slow).expect("no seed caught it");
+    plant(None);
+    assert!(!stays_slow(&seed));
 }

@@ -151,6 +151,8 @@ fn a_stored_key_never_serves_another_body() {
     sim.run_for(seconds(1));
     act(&mut sim, [Action::Kill(office(SENDER))]);
     sim.swap_body(sim.id(row).unwrap());
+    // A repair that is on its way would finish the true message.
+    sim.run_for(seconds(1));
     sim.set_filter(None);
     act(&mut sim, [Action::Start(office(SENDER))]);
     assert!(sim.settle(minutes(2)));

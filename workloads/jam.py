@@ -109,7 +109,7 @@ def delay_beneath_tcp(delay_ms: float) -> None:
             Path(f"/proc/sys/net/ipv4/conf/{device}/{setting}").write_text(str(value))
     run(
         "ip link set wire up mtu 65535 txqueuelen 100000",
-        "ip route add default dev wire table 100",
+        "ip route add default dev wire src 127.0.0.1 table 100",
         "ip rule add pref 30 lookup local",
         "ip rule add pref 20 iif lo ipproto tcp lookup 100",
         "ip rule del pref 0",

@@ -38,16 +38,17 @@ pub(super) struct Asking {
     expected_at: Time,
     /// The same for a wide ask, with its count. It outlives the asking, since queued shares can hold it for minutes.
     timed: Option<(u64, Time)>,
-    wide_until: Time,
+    /// These are small, since an office has a conversation with every other.
+    wide_until_s: u32,
     /// How much later than that answers come, and when that was last borne out.
-    lag: Time,
-    lag_seen_at: Time,
+    lag_us: u32,
+    lag_seen_at_us: u64,
 }
 
 impl Asking {
     /// It halves each time that an answer so late could have come, and has not.
     pub fn lag(&self, now: Time) -> Time {
-        let (mut lag, mut at) = (self.lag, self.lag_seen_at);
+        let (mut lag, mut at) = (Time::from_micros(self.lag_us.into()), Time::from_micros(self.lag_seen_at_us));
         while !lag.is_zero() && !is_planted(Bug::LagNeverFades) && !matches!(self.state, State::Asking { .. }) {
             at += LEAST_HALF_LIFE + lag * 3 / 2;
             if now < at {
@@ -89,7 +90,7 @@ impl Asking {
         match self.state {
             State::Unreachable { probes, .. } if probes % u32::from(Control::MAX_LANES) > 0 => 1,
             State::Asking { has_gone_wide: true, .. } => tuning.few_lanes,
-            State::Idle if now >= self.wide_until => tuning.few_lanes,
+            State::Idle if now.as_secs() >= self.wide_until_s.into() => tuning.few_lanes,
             _ => Control::MAX_LANES,
         }
     }
@@ -120,8 +121,9 @@ impl Asking {
         if is_wide {
             self.timed.get_or_insert((count, now + round_trip));
         }
-        (self.lag, self.lag_seen_at) = (self.lag(now), now);
-        let timeout = round_trip * 5 / 4 + tuning.answer_grace() + (self.lag * 3 / 2).max(patience);
+        let lag = self.lag(now);
+        self.set_lag(now, lag);
+        let timeout = round_trip * 5 / 4 + tuning.answer_grace() + (lag * 3 / 2).max(patience);
         self.state = match self.state {
             State::Idle => {
                 self.expected_at = now + round_trip;
@@ -134,7 +136,7 @@ impl Asking {
                 }
             }
             State::Asking { first_count, since, tries, .. } => {
-                self.wide_until = now + tuning.path_memory;
+                self.wide_until_s = u32::try_from((now + tuning.path_memory).as_secs() + 1).unwrap_or(u32::MAX);
                 let pause = backoff(timeout, tries - 1, timeout.max(tuning.stalled_after));
                 State::Asking { first_count, since, tries: tries + 1, has_gone_wide: true, retry_at: now + pause }
             }
@@ -155,7 +157,7 @@ impl Asking {
         let proven = timed.map_or(Time::ZERO, |(_, expected_at)| now.saturating_sub(expected_at).min(most));
         // No jammer can have held up a wide ask, so the silence was a queue's.
         if proven > tuning.answer_grace() {
-            self.wide_until = Time::ZERO;
+            self.wide_until_s = 0;
         }
         match self.state {
             State::Asking { first_count, .. } if echoed < first_count => {
@@ -164,32 +166,38 @@ impl Asking {
             }
             State::Asking { .. } if is_planted(Bug::LagNeverFades) => self.raise_lag(now, proven),
             State::Asking { .. } => {
-                self.lag = proven.max((self.lag + self.lag.min(now.saturating_sub(self.expected_at))) / 2);
-                self.lag_seen_at = now;
+                let lag = self.lag(now);
+                self.set_lag(now, proven.max((lag + lag.min(now.saturating_sub(self.expected_at))) / 2));
             }
             State::Idle | State::Unreachable { .. } => self.raise_lag(now, proven),
         }
         self.state = State::Idle;
     }
 
+    fn set_lag(&mut self, now: Time, lag: Time) {
+        (self.lag_us, self.lag_seen_at_us) =
+            (u32::try_from(lag.as_micros()).unwrap_or(u32::MAX), now.as_micros() as u64);
+    }
+
     fn raise_lag(&mut self, now: Time, lag: Time) {
         if lag >= self.lag(now) {
-            (self.lag, self.lag_seen_at) = (lag, now);
+            self.set_lag(now, lag);
         }
     }
 
     /// The peer says that frames wait so long to reach it. That explains a late answer, with no need for jammers.
     pub fn on_delay_told(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
         self.raise_lag(now, delay.min(tuning.longest_lag()));
-        self.wide_until = Time::ZERO;
+        self.wide_until_s = 0;
+        let lag = self.lag(now);
         if let State::Asking { retry_at, .. } = &mut self.state {
-            *retry_at = (*retry_at).max(now + self.lag);
+            *retry_at = (*retry_at).max(now + lag);
         }
     }
 
     /// The next first ask takes few lanes again.
     pub fn forget_need_of_lanes(&mut self) {
-        self.wide_until = Time::ZERO;
+        self.wide_until_s = 0;
     }
 
     /// The peer is still receiving shares, so the ask is behind them in a queue, and the peer is not gone.

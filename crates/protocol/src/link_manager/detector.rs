@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Up to this many pings of one instant count as sent together, and so are compared with each other.
 const BATCH: usize = 16;
+/// The frames that a doubt costs.
+const PING_AND_PONG: usize = 2;
 
 /// Why links are in doubt.
 pub(super) enum Suspicion {
@@ -221,7 +223,11 @@ impl FailureDetector {
         let heard_at = |slot: Slot| Some((table.get(slot).filter(|entry| entry.is_trusted())?.heard_at, slot));
         let undoubted = slots.into_iter().filter(|slot| !self.is_in_doubt(*slot)).filter_map(heard_at);
         let quiet: BTreeSet<_> = undoubted.filter(|(at, _)| *at <= since).collect();
-        quiet.into_iter().map(|(_, slot)| slot).take_while(|_| self.budget.take(now, Purpose::Rerouting, 1)).collect()
+        quiet
+            .into_iter()
+            .map(|(_, slot)| slot)
+            .take_while(|_| self.budget.take(now, Purpose::Rerouting, PING_AND_PONG))
+            .collect()
     }
 
     /// Links that are really lost bound these pings, unless relays are so late that live ones are taken for lost.
@@ -350,7 +356,7 @@ impl FailureDetector {
         let undoubted = table.ends().iter().map(|end| end.slot).filter(|slot| !self.pings.contains_key(slot));
         let heard: BTreeSet<_> = undoubted.filter_map(|slot| Some((table.get(slot)?.heard_at, slot))).collect();
         for (_, slot) in heard.into_iter().rev().take(2 * links.jammers() + 1) {
-            self.budget.charge(now, 1);
+            self.budget.charge(now, PING_AND_PONG);
             self.ping(now, slot, table, links);
         }
     }
@@ -364,7 +370,7 @@ impl FailureDetector {
             // One always goes, or a doubt could never end.
             let is_poor = !self.budget.allows(now, Purpose::Rerouting) && self.budget.is_strained();
             for _ in 0..if is_poor { 1 } else { (links.jammers() + 2).saturating_sub(under_way).max(1) } {
-                self.budget.charge(now, 1);
+                self.budget.charge(now, PING_AND_PONG);
                 self.ping_next_operator(now, table, links);
             }
         }
@@ -500,7 +506,7 @@ impl FailureDetector {
                 siblings.iter().for_each(|slot| table.on_silence(now, *slot));
                 losses.extend(siblings.into_iter().map(|slot| Loss { slot, pinged_at: Some(pinged_at) }));
                 self.recent_losses.retain(|slot, _| slot.operator != operator);
-                self.budget.refund(now, quorum * 2);
+                self.budget.refund(now, quorum * 2 * PING_AND_PONG);
             } else {
                 let (doubted, others): (Vec<_>, Vec<_>) =
                     siblings.into_iter().partition(|slot| self.is_in_doubt(*slot));
@@ -537,7 +543,7 @@ impl FailureDetector {
             Some((now, now + self.patience_for(farthest).min(self.tuning.timeout) + self.tuning.check_pause()));
         self.unsearched.clear();
         if has_outage && !self.budget.is_strained() {
-            self.budget.refund(now, slots.len() * 2);
+            self.budget.refund(now, slots.len() * PING_AND_PONG);
         }
         let slots = self.afford_if_strained(now, slots, since, table);
         self.ping_unheard(now, slots, since, table, links);

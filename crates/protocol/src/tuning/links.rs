@@ -198,7 +198,7 @@ impl Default for BudgetTuning {
     fn default() -> Self {
         Self {
             frames_a_link: 2,
-            fewest_links: 64,
+            fewest_links: 32,
             refill: seconds(60),
             bytes_for_a_frame: 4096,
             strain: ms(100),

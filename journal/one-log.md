@@ -151,6 +151,13 @@ Reads failed in bursts, from a chosen read on, in all files or in some. All of t
 
 A member's WAL can outgrow its ballast, which was not tried. The smallest fix, not built: a flush also syncs the WAL whenever that is longer than at its last sync.
 
+## The sweeps since a start appends
+
+Every block of a plain office passed `no_bad_block`, in all eight ways. Of a lone member's, only the sample and two parts of 300 were run: a case takes about 11 s there, so a part of 100 outlasted a script's ten minutes.
+`each_call_fails_in_one_way` passed, in 33 minutes on a busy machine. `each_call_fails_in_every_way` and power cuts of an ext4 image were not run.
+
+**Weaker with changed words.** A group that lacks two blocks gives nothing, where its other blocks used to be laid over the WAL. That matters only if the WAL is bad in the same frames, or in a base of later ones.
+
 ## What it costs
 
 Two offices on ext4, with 200 notes of 4,000 bytes one after another, each read and collected. Development builds in turn, on a machine with a load of about 200, so no time is given. Bytes are the kernel's count of what the offices dirtied.

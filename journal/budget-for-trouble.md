@@ -59,9 +59,16 @@ We also guessed that one account could pay for pings for rates. But a queue on a
 | **Simulated, 80%, four operators restart in turn** | 1 | **30, jammed** | 4.5 |
 | Real, 80%: the operator; half speed | 1 new each | 2.3; 6.1 | 0.14; 0.15 |
 | Real, 90%: the same | 1 new each | 2.3; 9.2 | 0.20; 0.18 |
+| Real, 80% again: the operator; half speed | 1 new each | 9.6; 7.6 | 0.29; 0.17 |
 | Real, 65%, half speed | 1 new | 3.3 | 0.14 |
+| Real, 80%, the operator, 24 offices | 1 new | 1.8 | 0.13 |
+| **The same with 20 ms beneath TCP, and no delay above it** | the same | **unread, jammed** | 7.5 |
 
-In both rows that fail, 1,000 to 2,000 pings a second go on to the end. We take them for relays that lack votes, which no budget may hold, but did not count them by sender there.
+After those runs a doubt came to cost two frames, its ping and its pong. Ten further simulated seeds then gave 1.1 to 5.4 s and 5.0 to 6.8 s at 80%, and 2.6 to 9.0 s and 5.8 to 13.0 s at 90%. Real processes were not run again.
+
+**Delay beneath TCP still jams,** and we do not know why. It grew only after the operator's return, with resends rising to the end. With 70 offices mail was far behind before the fault, probably because the script's wire was too slow, so that run shows nothing.
+
+In both simulated rows that jam, 1,000 to 2,000 pings a second go on to the end. We take them for relays that lack votes, which no budget may hold, but did not count them by sender there.
 The six operators' case was not run on the earlier build, so it is not known to be the one that stalled for 29 s.
 
 ```sh

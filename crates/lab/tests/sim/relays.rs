@@ -157,8 +157,11 @@ fn mail_whose_key_or_ledger_is_lost_is_rescued() {
     let rows = send_many(&mut sim, 5, 1_000);
     sim.run_for(seconds(2));
     sim.lose_sharing(sim.id(rows[2]).unwrap());
-    restart(&mut sim, SENDER);
+    act(&mut sim, [Action::Kill(office(SENDER))]);
+    // A repair that is on its way would finish the first sharing.
+    sim.run_for(seconds(1));
     sim.set_filter(None);
+    act(&mut sim, [Action::Start(office(SENDER))]);
     assert_all_delivered(&mut sim, minutes(1));
     assert_eq!(count_of(&sim, "rescue"), 1);
 }

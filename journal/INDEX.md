@@ -20,6 +20,11 @@ Each replaces what earlier pages say of its subject.
 | [record-check-of-the-fixes](record-check-of-the-fixes.md) | Clients' records under faults, held against the promises |
 | [where-the-time-goes](where-the-time-goes.md) | The mission's wait and its nodes' time, beside their limits |
 | [jam-in-the-simulator](jam-in-the-simulator.md) | A forwarder that drops, the settings that jam, and the timers that one budget should replace |
+| [budget-for-trouble](budget-for-trouble.md), [relays-dials](relays-dials.md), [rates-come-back](rates-come-back.md) | The jam's loops, one estimate and one budget, and what still jams |
+| [syncs-off-the-path](syncs-off-the-path.md), [news-in-one-sync](news-in-one-sync.md), [bytes-written](bytes-written.md) | Four syncs in series, why the commit loops stay two, and what a message syncs and writes |
+| [members-read](members-read.md) | Why members' readers starved: the window, the shorter barrier, and long polls |
+| [cold-code](cold-code.md) | A message's CPU is mostly cold misses: huge pages, skipped turns, and what binds |
+| [invitations](invitations.md), [support](support.md) | Joining through a listener that nobody trusts; asking another office in shares |
 | [release-profile](release-profile.md), [mixed-versions](mixed-versions.md) | Thin LTO, and the real 0.7 beside today's program in CI |
 
 ## The fixes of 0.7

@@ -23,6 +23,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Form {
+    /// A secret that the page draws as it loads, which tells it from the machine's other users.
+    pub visitor: Option<String>,
     pub invitation: Option<String>,
     pub proxy: Option<String>,
     pub user: Option<String>,

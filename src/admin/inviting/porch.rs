@@ -18,6 +18,8 @@ struct Porch {
     folder: Folder,
     /// Whether this process has had the passphrase.
     is_unlocked: bool,
+    /// The page that last gave it. An invitation is no secret, so any other must give it too.
+    visitor: Option<String>,
     visit: Option<Visit>,
 }
 
@@ -37,7 +39,7 @@ pub fn wait_until_ready(dir: &Path) -> Result<()> {
     let (folder, address) = (Folder::at(dir), listener.local_addr()?);
     let is_plain = !folder.settings_path().exists()
         || folder.settings().is_ok_and(|settings: OfficeSettings| settings.tls_certificate.is_none());
-    let mut porch = Porch { folder, is_unlocked: false, visit: None };
+    let mut porch = Porch { folder, is_unlocked: false, visitor: None, visit: None };
     if porch.is_ready() || !is_plain || !address.ip().is_loopback() || porch.folder.check_access().is_err() {
         return Ok(());
     }
@@ -51,17 +53,12 @@ impl Porch {
         self.folder.roster_path().exists() && !Applicant::is_unfinished(&self.folder)
     }
 
-    fn is_locked(&self) -> bool {
-        !self.is_unlocked && self.folder.asks_for_passphrase()
-    }
-
     fn step(&mut self, form: Form) -> Result<Step> {
-        if let Some(passphrase) = form.passphrase.filter(|_| self.is_locked()) {
+        let is_known = form.visitor.is_some() && form.visitor == self.visitor;
+        if !is_known && self.folder.asks_for_passphrase() {
+            let Some(passphrase) = form.passphrase else { return Ok(Step::Passphrase) };
             self.folder.unlock(Secret::new(passphrase.as_bytes())).context(WrongPassphrase)?;
-            self.is_unlocked = true;
-        }
-        if self.is_locked() {
-            return Ok(Step::Passphrase);
+            (self.is_unlocked, self.visitor) = (true, form.visitor.clone());
         }
         if self.has_joined() {
             return Ok(Step::Open);
@@ -84,7 +81,7 @@ impl Porch {
                     visit
                         .applicant
                         .make_key(|_| Ok(Some((KeyPlace::Passphrase, Secret::new(passphrase.as_bytes())))))?;
-                    self.is_unlocked = true;
+                    (self.is_unlocked, self.visitor) = (true, form.visitor.clone());
                     continue;
                 }
                 (Stage::Waiting(code), _) => Step::Waiting { code: code.to_string() },
@@ -112,7 +109,7 @@ impl Visit {
 
 impl Host for Porch {
     fn is_ready(&self) -> bool {
-        self.has_joined() && !self.is_locked()
+        self.has_joined() && (self.is_unlocked || !self.folder.asks_for_passphrase())
     }
 
     fn answer(&mut self, form: Form) -> Step {

@@ -1,8 +1,10 @@
 """The package's menu entry starts an office that has nothing, whose page joins it through the packaged reception. After
-a restart the page asks for the passphrase. Another web site can use neither form.
+a restart the page asks for the passphrase. Another web site can use neither form, another user who has the invitation
+gets no personal link, and the entry opens no port that another program has.
 """
 
 import json
+import socket
 from http.client import HTTPConnection
 
 from rig.debian import OFFICE, UNIT, Machine, network, package
@@ -14,6 +16,7 @@ PAGE, PASSPHRASE = "127.0.0.1:7480", "five random words or more"
 
 
 def post(form, **headers):
+    form = {"visitor": "her page"} | form
     connection = HTTPConnection(PAGE, timeout=120)
     connection.request("POST", "/porch", json.dumps(form), {"Content-Type": "application/json"} | headers)
     answer = connection.getresponse()
@@ -33,6 +36,9 @@ def test():
 
         machine.sh("mkdir browser && ln -s /bin/echo browser/xdg-open")
         entry = machine.sh("sed -n 's/^Exec=//p' /usr/share/applications/splitmesh.desktop").out
+        with socket.create_server(("127.0.0.1", 7480)):
+            if any(machine.sh(f"PATH=/srv/browser:$PATH {entry}", must=False).out for _ in range(2)):
+                return "the menu entry opens another program's page"
         if machine.sh(f"PATH=/srv/browser:$PATH {entry}").out != f"http://{PAGE}/":
             return "the menu entry does not open the page"
         machine.sh("zcat /usr/share/man/man1/splitmesh-delegate-invite.1.gz | grep -q preapproved")
@@ -48,6 +54,9 @@ def test():
         if post(form)["step"] != "passphrase" or post(form | {"passphrase": PASSPHRASE}).get("code") != code:
             return "a join does not go on after a restart"
         net.cli("delegate", "approve", "--dir", "delegate", code, "--office", "HQ")
+        for other in {"visitor": "his page"}, {"visitor": None}, {"visitor": "his page", "passphrase": "a long guess"}:
+            if (said := post(form | other | {"user": "mallory"}))["step"] not in ("passphrase", "problem"):
+                return f"another user who has the invitation is told {said}"
         token = post(form)["token"]
         if "token" in post({}) or post(form | {"invitation": "invite1-00"}).get("kind") != "bad_line":
             return "the first user's token goes to someone without the invitation"

@@ -18,6 +18,8 @@ const START_TRIES = 40;
 const language = byId("language", HTMLSelectElement);
 const problem = byId("problem", HTMLElement);
 const cards = [...document.querySelectorAll("main > *")].filter((card) => card instanceof HTMLElement);
+/** Once this page has given the passphrase, the office knows it by this. */
+const visitor = crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 let words = languages.en;
 /** @type {{ invitation?: string, user?: string, proxy?: string, token?: string }} */
@@ -56,7 +58,7 @@ function pause(ms) {
  */
 async function ask(secrets) {
   try {
-    const body = JSON.stringify({ ...entered, ...secrets });
+    const body = JSON.stringify({ visitor, ...entered, ...secrets });
     const response = await fetch("porch", { method: "POST", headers: { "Content-Type": "application/json" }, body });
     // Only the running office does not know this path.
     if ([401, 404].includes(response.status)) return { step: "open" };

@@ -80,3 +80,23 @@ user could then have joined one to a network of his own. The menu entry starts i
 - A successor's invitation first outlived its office's revocation, though it may lie on the very machine that was seized.
 - A folder that had applied with a forged invitation would have gone on with a true one, under a key whose recovery key
   the forger has. It now keeps to the first delegate that it has applied to.
+
+## What an independent tester (a model) found
+
+| find | cure |
+| --- | --- |
+| With another program on port 7480, the menu entry opened that program's page, which could ask for the passphrase. `systemctl start` succeeds although the socket has failed. | The entry looks at the socket again, and refuses. |
+| The page was unlocked for all of the machine's users at once. One who had seen the invitation, which is meant to be no secret, was given a lasting personal link. | The page draws a secret as it loads, and the office goes on only for the page that gave the passphrase. Asking again after the approval was the other option, but left the proxy for him to choose. A key with no passphrase still has no such guard. |
+| A delegate's folder that was restored from a backup reopened a withdrawn invitation. If that was preapproved, whoever had it was enrolled. | The reception never reopens one. Telling the delegate would have let a seized reception end 3,000 lines for good, unless endings were sealed. Refusing is a power that it has anyway. If its disk is lost too, the line works again, so the guide says to withdraw it anew. |
+| The parser took no line with `> ` before it, in quotation marks, after a chat's name and time, or as its row of `invitations.csv`, which the guide says to send. | The line is looked for in the text, and its checksum shows its end. Two different ones are refused. `join` still wants it to begin on the first line of its input. |
+
+These showed nothing wrong:
+
+- Power cuts at each write and sync of `invite`, `join` and `approve` (`power_cut_at_each_step.py`).
+- 200 preapproved joins at once, all done in 12 s. One more took 2.7 s beside 500 junk connections a second.
+- Sheets in UTF-16, with semicolons, `sep=` or bare carriage returns. Windows-1252 and a workbook are refused with the cure.
+- The lodged key, with `key adopt` on a successor and with `restore` on one that had already run.
+- `approve` as root on a user's folder, rebound host names, other content types, and short passphrases.
+
+An application does not prove that its sender holds the key in it. So the holder of a preapproved line can enrol a signer's
+public key as his office. A relay's or another office's is refused, and holds up nobody.

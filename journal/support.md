@@ -108,3 +108,16 @@ would otherwise drop it all.
 
 Every query of the dashboard runs against a real Prometheus that scrapes three members. Grafana itself was not to be had,
 so the file has never been imported.
+
+## What an independent tester (a model) tried
+
+It found nothing wrong.
+
+- It read the text of each kind of warning that is passed on, and the remote `doctor`'s checks, for names that users choose.
+- Ten questions at once, through three members to two offices, each got their own answer.
+- With the answering member paused and then killed, questions to and from its office were answered by the second try, in 8.5 s.
+- An office that had just ceased to be an observer got no answer, also when it had not yet heard.
+- A mock gave the commands real answers with each text in turn replaced by terminal codes, and each number by the largest.
+  None panicked. Codes got through only in an id and in enumerations, which the observer's office replaces or refuses first.
+  No hostile office sent them over the wire, and the page and the metrics were only read.
+- Five messages that waited 50 s at a mailbox counted once, at their sender, and not again after it was killed.

@@ -9,6 +9,8 @@ use std::str::FromStr;
 
 const PREFIX: &str = "invite1";
 const CHECKSUM_LEN: usize = 4;
+/// More than any invitation has.
+const MOST_BYTES: usize = 512;
 
 /// Whom an office applies to. It is too long for the line, so the reception hands it out and the line pins it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub enum BadLine {
     NoInvitation,
     #[error("that invitation is cut short or has a wrong character: copy the whole line again")]
     Damaged,
+    #[error("that is more than one invitation: copy only this office's")]
+    Several,
 }
 
 impl Invitation {
@@ -72,9 +76,9 @@ pub(crate) fn identity_of(secret: &[u8; 20]) -> Identity {
     Identity::from_seed(blake3::derive_key("splitmesh invitation 1 key", secret))
 }
 
-/// Mail programs wrap a long line, and word processors lengthen its dashes.
+/// Mail programs wrap and quote a long line, word processors lengthen its dashes, and chats add direction marks.
 pub(crate) fn is_filler(c: char) -> bool {
-    c.is_whitespace() || matches!(c, '-' | '\u{ad}' | '\u{200b}'..='\u{2015}' | '\u{feff}')
+    !c.is_alphanumeric()
 }
 
 impl fmt::Display for Invitation {
@@ -84,21 +88,29 @@ impl fmt::Display for Invitation {
     }
 }
 
+/// It may stand among other words, as in a chat or in its row of a spreadsheet.
 impl FromStr for Invitation {
     type Err = BadLine;
 
     fn from_str(text: &str) -> Result<Self, BadLine> {
         let text = text.replace(is_filler, "").to_ascii_lowercase();
-        let digits = text.strip_prefix(PREFIX).ok_or(BadLine::NoInvitation)?;
-        let parse = || {
-            let bytes = hex::decode(digits).ok()?;
-            let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_LEN>()?;
-            let (pin, rest) =
-                blake3::hash(body).as_bytes().starts_with(checksum).then_some(body)?.split_first_chunk()?;
-            let (secret, address) = rest.split_first_chunk()?;
-            let address = str::from_utf8(address).ok().filter(|address| check_address(address).is_ok())?;
-            Some(Self { pin: Pin(*pin), secret: *secret, address: address.into() })
-        };
-        parse().ok_or(BadLine::Damaged)
+        let mut found = text.split(PREFIX).skip(1).filter_map(at_start_of);
+        let first = found.next().ok_or(if text.contains(PREFIX) { BadLine::Damaged } else { BadLine::NoInvitation })?;
+        if found.all(|other| other == first) { Ok(first) } else { Err(BadLine::Several) }
     }
+}
+
+/// Only the checksum shows where it ends, since what follows may read as digits too.
+fn at_start_of(text: &str) -> Option<Invitation> {
+    let pairs = text.as_bytes().chunks(2).take(MOST_BYTES);
+    let bytes = Vec::from_iter(pairs.map_while(|pair| hex::decode(pair).ok()).flatten());
+    (0..=bytes.len()).rev().find_map(|len| decode(&bytes[..len]))
+}
+
+fn decode(bytes: &[u8]) -> Option<Invitation> {
+    let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_LEN>()?;
+    let (pin, rest) = blake3::hash(body).as_bytes().starts_with(checksum).then_some(body)?.split_first_chunk()?;
+    let (secret, address) = rest.split_first_chunk()?;
+    let address = str::from_utf8(address).ok().filter(|address| check_address(address).is_ok())?;
+    Some(Invitation { pin: Pin(*pin), secret: *secret, address: address.into() })
 }

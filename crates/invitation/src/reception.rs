@@ -58,7 +58,7 @@ pub enum Answer {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum DelegateRequest {
-    /// Gives the digest of the board, if there is one, and how many applications each invitation has.
+    /// Gives the digest of the last board that was posted, if it knows that, and how many applications each invitation has.
     Look,
     /// Gives the applications for these invitations.
     Collect(Vec<PublicKey>),
@@ -97,6 +97,17 @@ impl Refusal {
 impl Board {
     pub fn digest(&self) -> [u8; 32] {
         blake3::hash(&encode(self)).into()
+    }
+
+    /// A delegate's folder that is restored from a backup has forgotten which invitations have ended since.
+    pub fn keep_endings_of(&mut self, earlier: &Self) {
+        for (key, standing) in self.invitations.iter_mut().filter(|(_, it)| matches!(it, Standing::Open { .. })) {
+            match earlier.invitations.get(key) {
+                Some(Standing::Withdrawn) => *standing = Standing::Withdrawn,
+                Some(Standing::Admitted { .. } | Standing::Spent) => *standing = Standing::Spent,
+                Some(Standing::Open { .. }) | None => {}
+            }
+        }
     }
 }
 

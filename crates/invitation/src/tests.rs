@@ -39,6 +39,26 @@ fn a_line_survives_mail_programs_and_every_slip_is_caught() {
 }
 
 #[test]
+fn a_line_is_found_in_what_people_paste_unless_there_are_two() {
+    let line = invitation(1).to_string();
+    let (head, tail) = line.split_at(72);
+    let pasted = [
+        format!("> {head}\n> {tail}\n"),
+        format!("{head}=\r\n{tail}"),
+        format!("`{line}`"),
+        format!("\u{201c}{line}\u{201d}."),
+        format!("\u{202a}{line}\u{202c} \u{2067}شكرا\u{2069}"),
+        format!("[10:32, 1/10/2027] HQ: we invite 1 office: {line} before Friday"),
+        format!("Goma,{line},2027-01-24T10:00:00Z"),
+        format!("{line} <http://{line}>"),
+    ];
+    for text in pasted {
+        assert!(text.parse() == Ok(invitation(1)), "{text}");
+    }
+    assert_eq!(format!("{line}\n{}", invitation(2)).parse::<Invitation>().err(), Some(BadLine::Several));
+}
+
+#[test]
 fn a_code_binds_the_key_the_recovery_key_and_the_invitation() {
     let application = Application::new(&invitation(1), &identity(1));
     let code = Code::of(&application);

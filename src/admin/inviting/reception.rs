@@ -76,6 +76,8 @@ struct Service {
     identity: Identity,
     delegate: PublicKey,
     reception: Mutex<Option<Reception>>,
+    /// The digest of the board as the delegate last posted it to this process.
+    posted: Mutex<Option<[u8; 32]>>,
     /// The invitation of each that is under way.
     downloads: Mutex<Vec<PublicKey>>,
 }
@@ -90,6 +92,7 @@ pub fn run(dir: &Path) -> Result<()> {
         identity: Identity::generate()?,
         delegate: delegate.parse()?,
         reception: Mutex::default(),
+        posted: Mutex::default(),
         downloads: Mutex::default(),
     };
     service.load().with_context(|| format!("cannot use {}", dir.display()))?;
@@ -186,16 +189,18 @@ impl Service {
         match request {
             DelegateRequest::Look => {
                 let counts = BTreeMap::from_iter(held.iter().map(|(key, filed)| (key, filed.len())));
-                encode(&(reception.as_ref().map(|it| it.board().digest()), counts))
+                encode(&(*self.posted.lock(), counts))
             }
             DelegateRequest::Collect(keys) => {
                 encode(&BTreeMap::from_iter(keys.iter().filter_map(|key| held.get_key_value(key))))
             }
-            DelegateRequest::Post(board) => {
+            DelegateRequest::Post(mut board) => {
+                let digest = board.digest();
+                reception.iter().for_each(|earlier| board.keep_endings_of(earlier.board()));
                 let (written, held) = (write(&self.dir.join(BOARD), &board), held.clone());
                 if written.is_ok() {
                     tracing::info!(invitations = board.invitations.len(), "the delegate has posted");
-                    *reception = Some(self.put_up(board, held));
+                    (*reception, *self.posted.lock()) = (Some(self.put_up(board, held)), Some(digest));
                 }
                 encode(&written)
             }

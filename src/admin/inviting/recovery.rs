@@ -48,7 +48,8 @@ pub fn run(RecoveryArgs { dir, name, key }: RecoveryArgs) -> Result<Report> {
     let lodged = read_sealed::<(PublicKey, [u8; 32])>(&path(&dir, key), &folder.identity()?)?;
     let (_, recovery_key) = lodged.filter(|(own, _)| *own == key).with_context(|| {
         format!(
-            "no recovery key is lodged here for {key}: it was enrolled by hand, or approved by another key of the delegate"
+            "no recovery key is lodged here for {key}: it was enrolled by hand, approved by another key of the delegate, \
+             or approved after the backup that this folder comes from"
         )
     })?;
     let text = encode_recovery_key(&DiskKey(recovery_key));

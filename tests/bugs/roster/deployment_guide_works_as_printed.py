@@ -1,4 +1,4 @@
-"""Steps 1 to 6 of docs/deployment.md, and its steps for a successor, as printed. Mail must then move, and a new folder
+"""Steps 1 to 7 of docs/deployment.md, and its steps for a successor, as printed. Mail must then move, and a new folder
 must take no roster without the network's id, nor another network's. An office with no roster must say what to do.
 
 Relays are made and nodes are started on this machine, with no `ssh` or `systemctl`.
@@ -104,6 +104,11 @@ def test():
     joins(must("delegate invite"), "Goma", at_hq)
     if not moves("Goma"):
         return "the guide's network moves no mail"
+
+    must("delegate anchor", at_hq)
+    must("delegate observer", at_hq)
+    if not within(lambda: printed("status --dir $OFFICE --at", at_hq).out.startswith("Goma: "), 90, 1):
+        return "headquarters cannot ask an office"
 
     Path("offices.csv").write_text(re.search(r"```csv\n(.*?)```", GUIDE, re.S)[1])
     must("delegate import")

@@ -1,5 +1,5 @@
-"""An office of one machine loses power, and with that `redo`, and its disk puts `commits` back as well. No file can show
-that it has lost a message. It must say that it may have, and go on as after a restore.
+"""An office of one machine loses power, and with that `redo`, and its disk puts `commits` back as well. No file can
+show that it has lost a message. It must say that it may have, and go on as after a restore.
 
 --control: `commits` stays, so the office must refuse to start.
 """

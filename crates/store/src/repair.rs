@@ -24,7 +24,7 @@ use crate::backup::{Loss, unpack_salvaged, write_rows};
 use crate::content::bodies;
 use crate::database::commit_count::{self, CommitCount};
 use crate::database::pages::SUSPECT_MARK;
-use crate::database::{self, Database, FileId, NewDatabase, parity, redo, undo};
+use crate::database::{self, Database, FileId, NewDatabase, parity, redo};
 use crate::error::is_bad_sector;
 use crate::recover::read_live_rows;
 use crate::replica::group_log;
@@ -103,10 +103,10 @@ pub fn open(connect: impl Fn() -> Result<Database>, dir: &Path, owner: Owner, op
         examined = examine();
     }
     if let Ok((unchecked, _)) = &examined
-        && unchecked.ends_in_torn_content(dir)?
+        && let Some(torn) = unchecked.torn_last_commit(dir)?
     {
         drop(examined);
-        undo::undo_last_commit(dir)?;
+        torn.undo()?;
         examined = examine();
     }
     let (unchecked, checked) = examined?;
@@ -171,8 +171,8 @@ pub fn repair_as(
     redo::restore(dir)?;
     let mended_pages = parity::mend(dir)?;
     first_pages::StandIns::read(dir)?.map_or(Ok(()), |pages| pages.write_over_bad_pages(dir))?;
-    if connect().map_or(Ok(false), |db| db.ends_in_torn_content(dir))? {
-        undo::undo_last_commit(dir)?;
+    if let Some(torn) = connect().map_or(Ok(None), |db| db.torn_last_commit(dir))? {
+        torn.undo()?;
     }
     let repair = || repair_rows(lone_member, dir, owner, key, may_lose_mail);
     if may_lose_mail && log::is_old_copy(dir, connect) {

@@ -3,7 +3,8 @@
 
 use super::bad_sectors::insist;
 use super::bodies::FILE;
-use super::ciphertexts::Ciphertext;
+use super::ciphertexts::{Ciphertext, Subject};
+use crate::database::undo::LastCommit;
 use crate::database::{self, Database, commit_count, wal};
 use crate::{Result, cipher};
 use rustix::fs::{Advice, fadvise};
@@ -24,23 +25,46 @@ fn mark_of(commit: u64) -> [u8; 4] {
     (commit as u32).to_le_bytes()
 }
 
+/// A last commit that `commits` shows to be uncounted, and whose content is damaged.
+pub struct Torn {
+    commit: LastCommit,
+    written: Vec<(Subject, Ciphertext)>,
+}
+
+impl Torn {
+    /// A disk that has lost the count and the content of a confirmed commit leaves the same files. So this names all of
+    /// which no other copy will come.
+    pub fn undo(self) -> io::Result<()> {
+        tracing::warn!(
+            "the last commit lacks its content and its count, and is undone: unless the power failed, check the disk"
+        );
+        for (subject, _) in &self.written {
+            if matches!(subject, Subject::Outgoing(_) | Subject::Document(_)) {
+                tracing::warn!("the undone commit stored {subject}: if that was confirmed, repeat it");
+            }
+        }
+        self.commit.undo()
+    }
+}
+
 impl Database {
-    /// For a stopped store. If it says no, the content of the last commit is durable, or was once.
-    pub fn ends_in_torn_content(&self, dir: &Path) -> Result<bool> {
+    /// For a stopped store. If it gives none, the content of the last commit is durable, or was once.
+    pub fn torn_last_commit(&self, dir: &Path) -> Result<Option<Torn>> {
         let mut written = Vec::new();
         match self.find_uncounted_content(dir, &mut written) {
             // Damaged rows are for a repair to judge.
             Err(error) if !error.is_lasting() => return Err(error),
-            _ if written.is_empty() => return Ok(false),
+            _ if written.is_empty() => return Ok(None),
             _ => {}
         }
+        let Some(commit) = LastCommit::if_undoable(dir)? else { return Ok(None) };
         match self.make_durable(&database::open_private(&dir.join(FILE))?, &written) {
-            Err(error) if error.is_damage() => Ok(true),
-            made => made.map(|()| false),
+            Err(error) if error.is_damage() => Ok(Some(Torn { commit, written })),
+            made => made.map(|()| None),
         }
     }
 
-    fn find_uncounted_content(&self, dir: &Path, found: &mut Vec<Ciphertext>) -> Result<()> {
+    fn find_uncounted_content(&self, dir: &Path, found: &mut Vec<(Subject, Ciphertext)>) -> Result<()> {
         if database::format(self)? < database::FORMAT {
             return Ok(());
         }
@@ -48,16 +72,18 @@ impl Database {
         if !commit_count::shows_uncounted(dir, last)? {
             return Ok(());
         }
-        self.visit_ciphertexts(|_, it| found.extend(it.body.salt().starts_with(&mark_of(last)).then_some(it)))
+        self.visit_ciphertexts(|subject, it| {
+            found.extend(it.body.salt().starts_with(&mark_of(last)).then(|| (subject.clone(), it)))
+        })
     }
 
     /// After a failed sync the kernel goes on showing bytes that the disk never got. So it is asked to drop them, and what
     /// it still shows is written again. That also mends a torn block for which the parity has stood in.
-    fn make_durable(&self, file: &File, written: &[Ciphertext]) -> Result<()> {
+    fn make_durable(&self, file: &File, written: &[(Subject, Ciphertext)]) -> Result<()> {
         let unless_full = |outcome| wal::unless_full(outcome, || Ok(()));
         unless_full(file.sync_data())?;
         let _ = fadvise(file, 0, None, Advice::DontNeed);
-        for ciphertext in written {
+        for (_, ciphertext) in written {
             let mut sound = insist(file, || {
                 let (stored, outcome) = ciphertext.read_mended(file, &self.cipher, format_args!("the last content"));
                 outcome.map(|()| stored)

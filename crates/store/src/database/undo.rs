@@ -4,21 +4,29 @@
 use super::pages::FRAME_HEADER_BYTES;
 use super::parity::{self, WITNESS_PAGE};
 use super::wal::{self, Wal};
+use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-/// It leaves a commit that the parity has taken in, since a checkpoint may have copied some of that.
-pub fn undo_last_commit(dir: &Path) -> io::Result<()> {
-    let wal = Wal::read(dir, |_, _, _| true)?;
-    let frames = wal.committed();
-    // SQLite's commits that lack the totals only void failed ones.
-    let Some(totals) = frames.iter().rposition(|frame| frame.number == WITNESS_PAGE) else { return Ok(()) };
-    let first = frames[..totals].iter().rposition(|frame| frame.pages != 0).map_or(0, |before| before as u64 + 1);
-    if parity::frames_taken_in(dir, wal.salt()) <= first {
-        tracing::warn!(
-            "the last commit was cut off before its content was on the disk or anyone heard of it, and is undone"
-        );
-        wal::overlay(&wal.file, wal::offset_of(first), &[0; FRAME_HEADER_BYTES])?;
+pub struct LastCommit {
+    wal: Arc<File>,
+    first_frame: u64,
+}
+
+impl LastCommit {
+    /// `None` once the parity has taken it in, since a checkpoint may have copied some of it.
+    pub fn if_undoable(dir: &Path) -> io::Result<Option<Self>> {
+        let wal = Wal::read(dir, |_, _, _| true)?;
+        let frames = wal.committed();
+        // SQLite's commits that lack the totals only void failed ones.
+        let Some(totals) = frames.iter().rposition(|frame| frame.number == WITNESS_PAGE) else { return Ok(None) };
+        let first_frame = frames[..totals].iter().rposition(|frame| frame.pages != 0).map_or(0, |at| at as u64 + 1);
+        Ok((parity::frames_taken_in(dir, wal.salt()) <= first_frame).then_some(Self { wal: wal.file, first_frame }))
     }
-    Ok(())
+
+    /// Nothing may have the database open.
+    pub fn undo(self) -> io::Result<()> {
+        wal::overlay(&self.wal, wal::offset_of(self.first_frame), &[0; FRAME_HEADER_BYTES]).map(drop)
+    }
 }

@@ -88,6 +88,22 @@ fn bad_content_undoes_no_commit_that_may_have_been_confirmed() {
 }
 
 #[test]
+fn neither_a_repair_nor_a_new_key_keeps_a_torn_commit() {
+    for [before, after, _] in [false, true].map(moments) {
+        for way in ["repair", "repair --lose-mail", "key adopt"] {
+            let dir = after.with(COUNT, before.file(COUNT)).with(BODIES, before.file(BODIES)).damaged(|_| ());
+            if way == "key adopt" {
+                rekey(dir.path(), OWNER, &KEY, &KEY).unwrap();
+            } else {
+                let repaired = repair(dir.path(), OWNER, &KEY, way != "repair").unwrap();
+                assert_eq!(repaired.written_off, crate::WrittenOff::default(), "{way}");
+            }
+            assert!(open(dir.path(), 2).unwrap().0.db.in_inbox(incoming(2)).unwrap().is_none(), "{way}");
+        }
+    }
+}
+
+#[test]
 fn nothing_is_told_or_erased_before_the_count() {
     let (dir, mut store, sent) = filled(20);
     apply_early(&mut store, [deliver(2)]);

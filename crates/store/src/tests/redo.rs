@@ -173,7 +173,7 @@ fn a_commit_that_a_start_has_undone_does_not_come_back_from_the_redo_log() {
     let moments = moments();
     let (before, killed) = (&moments[COMMITTED - 1], &moments[COMMITTED]);
     let dir = killed.with(commit_count::FILE, before.file(commit_count::FILE)).damaged(|_| ());
-    database::undo::undo_last_commit(dir.path()).unwrap();
+    database::undo::LastCommit::if_undoable(dir.path()).unwrap().unwrap().undo().unwrap();
     let db = Database::unlock(database::connect(dir.path()).unwrap(), &KEY).unwrap();
     let mender = Mender::register(dir.path(), &db).unwrap();
     drop((db, mender));

@@ -35,9 +35,9 @@ The four syncs are the flush that accepts, the flush that keys, the key's count,
 | The content's sync fails, and a kill comes before the commit is overwritten | The start drops the kernel's copy. The commit is undone, or its content is made durable. |
 | A cut in that start | `redo` has the commit until the next flush, and each start gives the same verdict. |
 | One bad block of `commits`, with or without a cut | Nothing: the other copy answers. |
-| `commits` is lost or both copies are bad, and a cut tears the content | The commit stands, and its content reads as damaged, aloud. 0.7 had no such case. |
+| `commits` is lost or both copies are bad, and a cut tears the content | The commit stands, and its content reads as damaged, aloud. A torn key is shared afresh and a torn delivery comes again, but a draft loses its last saved version. 0.7 had no such case. |
 | The count fails | The parity takes the commit in before anyone is told, so no start undoes it. Later commits sync their content first. |
-| The disk drops both copies of the count and two blocks of that commit's content, and the office stops within 5 s and before another commit | The commit is undone with a warning, where 0.7 reported a corrupt message. These are the files of an innocent cut. |
+| The disk drops both copies of the count and two blocks of that commit's content, and the office stops within 5 s and before another commit | The commit is undone with a warning that names its sent messages and documents, where 0.7 reported a corrupt message. These are the files of an innocent cut. |
 | A cut before the count, and two bad blocks in that flush | No client was answered, and no share or receipt has left. The office may have offered or witnessed the id, as before a restore. |
 
 A second reader (a model) tried to refute this before it was merged, and found two holes.
@@ -46,6 +46,30 @@ A second reader (a model) tried to refute this before it was merged, and found t
 | --- | --- |
 | A failed count only warned, so a confirmed commit looked uncounted. With `bodies` damaged too, it would have been undone. | The parity takes it in. |
 | Asking the kernel to drop its copy is only advice. | Content that stands is written again. |
+
+## What an independent tester (a model) found
+
+**A confirmed commit could be undone with no word of its mail.** With `commits` and `bodies` both put back by one commit, an accepted message became unknown to its sender, and the log said that nobody had heard of it. 0.7 fails that message as `corrupt`, by its id.
+The files are those of an innocent cut, so the undo stays, and the log now names each sent message and document. A sound message of the same commit goes with the damaged one, which 0.7 would have kept. A delivery that is undone so comes again, with `inbox_rolled_back`.
+
+| option | verdict |
+| --- | --- |
+| Go on as after a restore whenever a commit is undone | An ordinary power cut would suspend every token. |
+| Bury the undone ids as `corrupt` | After an ordinary cut, mail that nobody was told of would read as failed. |
+| Undo a torn commit also when `commits` is lost or old | Written, and dropped. The wrong guess was that a torn key fails its message, but it is shared afresh. So this would save a draft in one case, and cost confirmed mail in another. |
+| **Name what is undone** | Chosen |
+
+**Tried in vain,** on the log of changed words. A kill came at a random sync of `bodies`, or syncs of one file or of all failed with `EIO` or `ENOSPC`. Starts were killed or failed too, and cut again.
+An emulated cut mixed and tore the unsynced blocks of every file. No accepted mail was lost, changed or out of order, none came again once collected, no refused send arrived, and every office started unaided.
+
+| load | cuts | commits undone |
+| --- | --- | --- |
+| Notes and files of up to 5 MiB, at the sender or the recipient | 498 emulated | 118 |
+| Mostly failing syncs, with 317 refused sends | 167 emulated | 56 |
+| Bulletins, uploads, backups and `repair` | 102 emulated, and 416 of an ext4 image | 50 |
+
+Each of these changes to the code fails a test: no undo, no wait for the count, erasure before it, no second copy of a slot, and no regard for the parity. No test had guarded the parity's taking in a commit whose count fails.
+`failed_count_then_kill.py` now does. Two bad blocks at a start that also meets a cut, and read errors during the check of content, were not tried.
 
 ## What each change gains
 
@@ -103,3 +127,4 @@ The code for committing has grown by about 420 lines.
 ## Tests
 
 `tests/early.rs` in the store tears each set of blocks of the content, spoils each block of the count, and cuts the start. In `tests/bugs/power`, `cut_tears_content_of_last_commit.py` cuts each of the three commits, and `confirmed_before_its_count.py` holds each count back.
+`cut_tears_key_and_count_is_lost.py` and `undone_commit_was_confirmed.py` are the two cases in which a start cannot tell.

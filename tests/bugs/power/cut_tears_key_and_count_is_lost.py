@@ -1,4 +1,4 @@
-"""The power fails while the key of an accepted message is being synced, after the flush that names it. `commits` is then
+"""The power fails while the key of an accepted message is synced, after the flush that names it. `commits` is then
 lost, emptied or old, so it cannot show that this commit was never confirmed, and the torn key stays. The message must
 arrive all the same.
 

@@ -1,5 +1,5 @@
 """A disk drops the content and the count of an office's last commit, which was confirmed. That leaves the files of an
-innocent power cut, so the start undoes it. Delivered mail must come again, and accepted mail must be reported by its id.
+innocent power cut, so the start undoes it. Delivered mail must come again, and accepted mail must be named in the log.
 
 --control: the count stays, so the accepted message must fail as `corrupt`.
 """

@@ -27,3 +27,12 @@ It now covers only the key that was in force. By the code, a reopening by `attes
 An answer of the anchor confirms a relay for 30 s. So if the anchor and half of the operators went together, refusers could stay confirmed for 12 s longer than a relay that had the closing, which then gave it up, and a second followed.
 The last test above met that once relays' starts took a little longer: most then asked the anchor, and one did not. It failed with each of a dozen timings. Where only confirmed refusers are the ground, the pause is now 34 s, which outlasts that answer and a round of pings.
 Where they leave no quorum it stays 12 s. With 34 s there too, a split through every operator took over two minutes to heal, since relays give way in turn.
+
+## No pause was enough
+
+An independent tester (a model) cut three of the four refusing operators and one other, 2 to 10 s after the crossing. Up to 68 of 74 nodes then took the retired key's revocation, past a closing that a quorum held.
+Refusers are still confirmed for some seconds after the crossing. Those that the outage took never said otherwise, and their last words counted for 60 s.
+
+What matters is when the refusers were asked, and not how long the node has waited. So their word now counts only if it was asked for 30 s or more after they first blocked the node. That replaces the pause of 34 s, and covers the anchor's last answer too.
+
+**Test.** `the_last_words_of_refusers_that_an_outage_took_undo_no_closing_that_a_quorum_holds`

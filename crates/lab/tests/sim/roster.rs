@@ -356,20 +356,28 @@ fn a_thief_of_the_exporting_office_drops_no_revocation_by_closing_early() {
 }
 
 /// With the anchor off, the old key's revocation reaches these relays before an office's closing, and all other nodes after it.
-/// Returns how many of the nodes hold it once `troubles` have lasted for a while.
-fn holders_after_a_crossed_closing(sim: &mut Sim, is_holder: fn(usize) -> bool, troubles: &[Action]) -> usize {
+fn cross_a_closing(sim: &mut Sim, is_holder: fn(usize) -> bool) {
     let (mut old, mut root, seized) = (sim.founded().clone(), sim.founded().clone(), OfficeId(3));
     act(sim, [SENDER, 3].map(office).map(Action::Kill));
     let rotation = root.rotate_delegate(Undoing::default()).unwrap();
     let (closings, revocation) = (root.roster.closings_due(&rotation, &root.offices[0]), old.revoke(seized).unwrap());
-    let nodes = || (0..RELAYS).map(Node::Relay).chain([RECIPIENT, PUBLISHER].map(Node::Office));
-    for node in nodes() {
+    for node in nodes_that_stay_on() {
         let early = matches!(node, Node::Relay(relay) if is_holder(relay)).then_some(&revocation);
         assert!(rotation.iter().chain(early).chain(&closings).all(|update| sim.hand_over(node, update)));
     }
+}
+
+fn nodes_that_stay_on() -> impl Iterator<Item = Node> {
+    (0..RELAYS).map(Node::Relay).chain([RECIPIENT, PUBLISHER].map(Node::Office))
+}
+
+/// How many of the nodes hold that revocation once `troubles` have lasted for a while.
+fn holders_after(sim: &mut Sim, troubles: &[Action]) -> usize {
     act(sim, troubles.iter().copied());
     sim.run_for(minutes(2));
-    nodes().filter(|it| sim.roster_of(*it).is_some_and(|it| it.office(seized).unwrap().revoked)).count()
+    nodes_that_stay_on()
+        .filter(|it| sim.roster_of(*it).is_some_and(|it| it.office(OfficeId(3)).unwrap().revoked))
+        .count()
 }
 
 #[test]
@@ -377,7 +385,8 @@ fn a_closing_that_half_of_the_relays_refuse_stops_no_mail() {
     let halves: [fn(usize) -> bool; 4] = [|it| it % 12 < 6, |it| it % 12 < 5, |it| it % 12 < 10, |it| it < 36];
     for (nth, is_holder) in halves.into_iter().enumerate() {
         let mut sim = network(4);
-        let holders = holders_after_a_crossed_closing(&mut sim, is_holder, &[]);
+        cross_a_closing(&mut sim, is_holder);
+        let holders = holders_after(&mut sim, &[]);
         for _ in 0..120 {
             sim.run_for(seconds(1));
             assert!(sim.status(PUBLISHER).unwrap().rules_confirmed, "mail waits in case {nth}, with {holders} holders");
@@ -393,6 +402,19 @@ fn a_retired_key_gets_past_no_closing_that_a_quorum_holds() {
     let restarts = Vec::from_iter(restarting().map(Action::Kill).chain(restarting().map(Action::Start)));
     let outage = Vec::from_iter((6..12).map(Target::Operator).map(Action::Cut));
     for troubles in [Vec::new(), restarts, outage] {
-        assert_eq!(holders_after_a_crossed_closing(&mut network(4), |relay| relay % 12 < 4, &troubles), 24);
+        let mut sim = network(4);
+        cross_a_closing(&mut sim, |relay| relay % 12 < 4);
+        assert_eq!(holders_after(&mut sim, &troubles), 24);
+    }
+}
+
+#[test]
+fn the_last_words_of_refusers_that_an_outage_took_undo_no_closing_that_a_quorum_holds() {
+    for before_outage in [2, 5, 10].map(seconds) {
+        let mut sim = network(4);
+        cross_a_closing(&mut sim, |relay| relay % 12 < 4);
+        sim.run_for(before_outage);
+        let outage = [1, 2, 3, 11].map(Target::Operator).map(Action::Cut);
+        assert_eq!(holders_after(&mut sim, &outage), 24, "after {before_outage:?}");
     }
 }

@@ -34,13 +34,12 @@ impl Links {
     /// Syncs keep bringing the refusers' revocation. The pause lets a node find witnesses other than jammers.
     pub(super) fn reopen_if_blocked(&mut self, now: Time, update: &Update) {
         let Some(since) = self.closing.blocked_since else { return };
-        let pause = match self.blocking_refusers(now) {
-            None => return,
-            Some(Refusers::LeaveNoQuorum) => self.tuning().cut_off(),
-            // In an outage they may be so only by an answer that the anchor gave before it went.
-            Some(Refusers::AreConfirmed) => self.tuning().anchor_life() + self.tuning().upkeep_pause,
-        };
-        if now >= since + pause {
+        let must_give_way = self.blocking_refusers(now).is_some_and(|refusers| match refusers {
+            Refusers::LeaveNoQuorum => now >= since + self.tuning().cut_off(),
+            // An earlier word may rest on the anchor's last answer, or be the last of a relay that has since gone.
+            Refusers::WereConfirmed(asked_at) => asked_at >= since + self.tuning().anchor_life(),
+        });
+        if must_give_way {
             self.notices.extend(self.roster.reopen_for(update).map(Notice::RosterUpdated));
         }
     }

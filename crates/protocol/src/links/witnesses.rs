@@ -36,8 +36,8 @@ pub(super) struct Testimony {
 #[derive(Clone, Copy)]
 pub(super) enum Refusers {
     LeaveNoQuorum,
-    /// An honest one of them is, without the closing.
-    AreConfirmed,
+    /// An honest one of them was, without the closing, when it was asked at this time or later.
+    WereConfirmed(Time),
 }
 
 /// What every pong tells.
@@ -280,7 +280,7 @@ impl Witnesses {
         };
         let saying = |refuses: bool| {
             let agreeing = self.by_slot.iter().filter(move |(_, it)| it.shown.caveats.refuses_closing == refuses);
-            agreeing.filter_map(|(slot, it)| Some((*slot, it.testimony.filter(is_fresh)?.0)))
+            agreeing.filter_map(|(slot, it)| Some((*slot, it.testimony.filter(is_fresh)?)))
         };
         let [refusers, others] = [true, false].map(|refuses| tally(saying(refuses).map(|(slot, _)| slot)));
         let votes_left = self.quorum.uncast([]).into_iter().flat_map(|(operator, votes)| {
@@ -291,7 +291,9 @@ impl Witnesses {
         if saying(true).count() > jammers && !self.quorum.is_met_by(votes_left) {
             return Some(Refusers::LeaveNoQuorum);
         }
-        (saying(true).filter(|(_, said)| said.is_confirmed).count() > jammers).then_some(Refusers::AreConfirmed)
+        let mut confirmed = Vec::from_iter(saying(true).filter_map(|(_, (said, at))| said.is_confirmed.then_some(at)));
+        confirmed.sort_unstable();
+        confirmed.into_iter().nth_back(jammers).map(Refusers::WereConfirmed)
     }
 
     pub fn await_first_voters(&self, roster: &Roster) -> bool {

@@ -29,3 +29,13 @@ A tick gains only where pieces arrive within one sync of each other, and the mis
 A tick of its own for each relay would have no burst, but the same poor gain. So neither was built.
 
 Only 2% of rounds are first news in a running network. But in a run of 40 s every office has one, so there the model gives 3.85 for 5.91.
+
+## What the wait costs
+
+An independent tester (a model) snapshotted two offices between two rounds of news, and cut the power of both and of all relays 2 s after the next round. **Release 0.7 then warns `store_rolled_back` and claims an epoch, and this one does neither.**
+The start is unwitnessed instead, so collected mail came again marked, and both audits showed their doubt. With the cut 12 s after the round, both offices warned.
+
+Release 0.7 is as silent if the cut comes just before the round. So the time in which such a cut hides a change is up to 5 s longer, and still ends within 30 s of the change. It takes 19 of the 25 relays, before the office's links have closed.
+No unmarked repeat was found. With 0.7's relays, its offices, or half of its relays, a cut after the 30 s hid nothing. Members were not tried.
+
+**Test.** `tests/bugs/rollbacks/unsynced_news_repeats_nothing_unmarked.py`

@@ -44,3 +44,16 @@ The less it grants, the more of its time goes to asks, so each fall bears out th
 
 Frames that come over 2,000 a second now prove no shortfall. The window of work bounds their queue whether link or processor is the cause. The price is that a link which slows to a few Mbit/s while it carries only notes keeps too high a rate.
 A word from the driver, that frames had waited for the process, would be exact, and was not built. **The case of 3,000 real senders was not run again.**
+
+## A link that stays slow
+
+An independent tester (a model) slowed a simulated line of 20 Mbit/s for good, and sent 1.5 MB over it eight times, four minutes apart. So the rate could return before each of the first few.
+
+| slowed to, Mbit/s | MB sent, without returns and with | longest wait, s |
+| --- | --- | --- |
+| uplink 0.5 | 30.8; 30.9 | 60; 59 |
+| uplink 2 | 29.4; 30.6 | 16; 14 |
+| downlink 0.5 | 28.5; 29.7 | 61; 62 |
+| downlink 2 | 28.3; 29.9 | 15; 15 |
+
+A metered link pays up to 6% for returns that fail. That is one seed, and the simulator's queues drop nothing, so TCP's resends are not in it.

@@ -58,3 +58,23 @@ and six jammers cannot lengthen it. It was a window of 2 to 6 s of age. A moving
 
 The explorer's kept seed 1748, in which a stolen office floods a line of 0.4 Mbit/s, breached its bound on a wait with these changes: 11.3 s against 8.2. An earlier build breached it with all of them switched off
 but for the order of dials and the judging of each ping once, and kept it with all switched on. So timing decides it, and the flood of a thin line is not cured.
+
+## What an independent tester (a model) tried
+
+All in the simulator, with 120 or 160 relays and two or three seeds. "Without" is the same build with no lateness and a budget that never binds.
+
+| case | round trip between relays | without | with |
+| --- | --- | --- | --- |
+| A split takes five operators and the anchor: until the last relay stops confirming, and an office, s | 10 ms | 26; 26 | 24; 26 |
+| | 0.8 s | 23; 26 | 37; 26 |
+| | 1.8 s | 20; 18 | 24; 27 |
+| The same through every operator | 10 ms | 25; 32 | 29; 25 |
+| | 1.8 s | 45; 50 | 47; 53 |
+| A relay starts with no anchor and four operators silent: until it confirms, s | 10 ms | 0.3 | 0.3 |
+| | 1 s | 3.3 | 25 |
+| The same with three operators and its 49 siblings silent | 10 ms | 0.3 | 11 |
+| | 1 s | 3.3 | 24 |
+| Notes between all pairs of nine offices that are each blocked from five operators: longest wait, s | 10 ms, 1.2 s, 2 s | 0.2, 6.7, 11.1 | the same |
+
+Each figure is the worst seed's. So a split stops well within two minutes, and lanes lose nothing. **A start is slower** where dials go unanswered or paths are long, since a long path counts as lateness. That was left as it is: the relay is only unconfirmed meanwhile.
+Lanes on 600 relays, and a stolen office that spends a late relay's budget, were not tried. Reading the code of a relay's skipped turns showed no timer that is missed.

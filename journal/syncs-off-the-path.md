@@ -66,10 +66,10 @@ An emulated cut mixed and tore the unsynced blocks of every file. No accepted ma
 | --- | --- | --- |
 | Notes and files of up to 5 MiB, at the sender or the recipient | 498 emulated | 118 |
 | Mostly failing syncs, with 317 refused sends | 167 emulated | 56 |
-| Bulletins, uploads, backups and `repair` | 102 emulated, and 416 of an ext4 image | 50 |
+| Bulletins, uploads, backups and `repair`, and in four of nine runs a draft | 201 emulated, and 705 of an ext4 image | 126 |
 
 Each of these changes to the code fails a test: no undo, no wait for the count, erasure before it, no second copy of a slot, and no regard for the parity. No test had guarded the parity's taking in a commit whose count fails.
-`failed_count_then_kill.py` now does. Two bad blocks at a start that also meets a cut, and read errors during the check of content, were not tried.
+`failed_count_then_kill.py` now does. One run each of a cut with a full disk, with two bad pages and with an unreadable sector of `bodies` lost nothing. Bursts of read errors in the check of content were not tried.
 
 ## What each change gains
 

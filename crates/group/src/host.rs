@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use rustix::io::Errno;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use tokio::sync::mpsc;
@@ -44,7 +45,7 @@ pub trait Disk: Send + Sync {
     /// Zero if it cannot tell.
     fn free_bytes(&self) -> u64;
 
-    /// As much of `range` as the file has.
+    /// As much of `range` as the file has. Only a sector that stays unreadable gives an error that [`is_bad_sector`].
     fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>>;
 
     /// Writes and syncs. At offset 0 it creates a missing file, and it may add zeros at the end. The buffer comes back, to be used again.
@@ -60,6 +61,10 @@ pub trait Disk: Send + Sync {
     fn memory(&self, _name: &str) -> Box<dyn Memory> {
         Box::new(())
     }
+}
+
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// A few bytes that outlast a process, and neither a power cut nor a boot.

@@ -69,6 +69,9 @@ pub struct Process {
     pub replica: Arc<dyn AnyReplica>,
     pub machine: Arc<dyn Machine>,
     pub upgrade: Option<Arc<Upgrade>>,
+    /// Its damaged replica cannot say where it stands, and its log may have the only copies of confirmed entries. So it
+    /// leaves that as it is, answers polls as an empty disk, and runs no Raft. Its next process has a replica again.
+    pub sets_log_aside: bool,
     pub dialler: Dialler,
     pub peers: Arc<Peers>,
     pub log: Arc<Log>,
@@ -195,7 +198,11 @@ impl Process {
         let founding = log.founding().filter(|founding| founding.group == seat.group);
         let checkpoint = stored.or(founding);
         let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint::empty(seat.group));
-        log.continue_from(checkpoint.applied);
+        let sets_log_aside =
+            upgrade.is_none() && replica.is_damaged() && checkpoint.applied.is_none() && log.purged().is_some();
+        if !sets_log_aside {
+            log.continue_from(checkpoint.applied);
+        }
         let clock_offset = AtomicI64::new(checkpoint.now.as_micros() as i64);
         let matching = Matching::default();
         matching.start_from(checkpoint.applied, checkpoint.digest);
@@ -208,7 +215,8 @@ impl Process {
         let ((submissions, submitted), (barriers, barriers_asked)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (broken, breaks) = mpsc::unbounded_channel();
-        let inherited = log.inherit().inspect(|inherited| log.testament.lock().pass_on(inherited, id));
+        let inherited =
+            log.inherit().filter(|_| !sets_log_aside).inspect(|inherited| log.testament.lock().pass_on(inherited, id));
         let handover = inherited.clone().and_then(|it| it.handover);
         let standing = StartState { inherited, remembers: handover.is_some(), ..StartState::default() };
         let process = Self {
@@ -239,6 +247,7 @@ impl Process {
             replica,
             machine,
             upgrade,
+            sets_log_aside,
             dialler,
             log,
             applied,

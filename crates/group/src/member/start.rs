@@ -8,7 +8,7 @@ mod rule;
 use super::process::Process;
 
 use super::process::upgrade_plan;
-use crate::agreed::entry::{Ballot, Command, Era, MemberId, Membership, Term, Vote, next_index};
+use crate::agreed::entry::{Ballot, Command, Era, LogId, MemberId, Membership, Term, Vote, next_index};
 use crate::host::Traffic;
 use crate::net::link::Link;
 use crate::net::peers::Lane;
@@ -71,12 +71,16 @@ pub async fn run(process: &Arc<Process>) {
             upgrade.plan.get_or_init(|| upgrade_plan::plan(process.me, &answers, floor));
             return;
         }
+        if process.sets_log_aside {
+            let best =
+                answers.iter().max_by_key(|answer| (answer.applied.is_some(), answer.flaw.is_none(), answer.applied));
+            copy(process, best.and_then(|best| Some((best.member, best.applied?)))).await;
+            continue;
+        }
         // Voters that have a log of their own go on with that in the end.
         if let Some(learner) = verdict.learner_ahead.filter(|_| floor.is_none() || copies_tried < MOST_COPIES_TRIED) {
             copies_tried += 1;
-            process.wanted_snapshot.send_replace(Some(learner));
-            _ = process.wanted_snapshot.subscribe().wait_for(Option::is_none).await;
-            sleep(process.tuning.retry).await;
+            copy(process, Some(learner)).await;
             continue;
         }
         adopt(process, verdict, &answers);
@@ -97,6 +101,13 @@ pub async fn run(process: &Arc<Process>) {
             true = floor_is_lost => stop_raft(process).await,
         }
     }
+}
+
+/// Tries once to take a snapshot from that member, which reaches that entry.
+async fn copy(process: &Process, source: Option<(MemberId, LogId)>) {
+    process.wanted_snapshot.send_replace(source);
+    _ = process.wanted_snapshot.subscribe().wait_for(Option::is_none).await;
+    sleep(process.tuning.retry).await;
 }
 
 /// Returns why Raft has failed.
@@ -280,7 +291,7 @@ fn own_answer(process: &Process) -> Answer {
         applied.earlier_eras.iter().copied().chain(later_eras.map(|id| id.leader.term.era)).collect();
     eras.dedup();
     let (ballot, (era, witnesses)) = (process.log.vote().ballot, &standing.witnesses);
-    Answer {
+    let answer = Answer {
         member: process.me,
         process: process.id,
         ballot,
@@ -300,6 +311,10 @@ fn own_answer(process: &Process) -> Answer {
         is_fresh: standing.is_fresh(),
         declared_dead: standing.declared_dead.clone(),
         witnesses: if *era == ballot.term.era { witnesses.clone() } else { Vec::new() },
+    };
+    match process.sets_log_aside {
+        true => Answer { last: None, logged_memberships: Vec::new(), eras: Vec::new(), ..answer },
+        false => answer,
     }
 }
 

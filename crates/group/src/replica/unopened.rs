@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 pub type Install = Box<dyn Fn(&mut dyn Read) -> io::Result<()> + Send + Sync>;
 
 pub struct Unopened {
-    /// Without it the log leads on from nothing, and the member is as one with an empty disk.
+    /// Without it the member counts as one with an empty disk, though a damaged one keeps its log.
     pub checkpoint: Option<Vec<u8>>,
     /// If it is damaged. Stop the member once that has succeeded, and start it on the new replica.
     pub install: Option<Install>,

@@ -5,10 +5,9 @@
 //! so no nonce repeats, and nothing follows a torn record. Each flush ends in a record of zeros that fills its last block,
 //! so that the next one tears nothing that was synced.
 
-use crate::host::{BLOCK, Disk, Machine};
+use crate::host::{BLOCK, Disk, Machine, is_bad_sector};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
-use rustix::io::Errno;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -92,7 +91,7 @@ impl Segments {
 
     async fn read_up_to_bad_sector(&self, name: &str) -> io::Result<Vec<u8>> {
         match self.disk.read(name, 0..u64::MAX).await {
-            Err(error) if self.has_copies && Errno::from_io_error(&error) == Some(Errno::IO) => {
+            Err(error) if self.has_copies && is_bad_sector(&error) => {
                 tracing::error!(%error, name, "a part of the members' log cannot be read: check the disk");
             }
             whole => return whole,
@@ -101,6 +100,7 @@ impl Segments {
         loop {
             match self.disk.read(name, bytes.len() as u64..(bytes.len() + BLOCK) as u64).await {
                 Ok(block) if !block.is_empty() => bytes.extend(block),
+                Err(error) if !is_bad_sector(&error) => return Err(error),
                 _ => return Ok(bytes),
             }
         }

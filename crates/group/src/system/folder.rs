@@ -1,5 +1,5 @@
 use super::memory::SharedMemory;
-use crate::host::{Disk, Memory};
+use crate::host::{Disk, Memory, is_bad_sector};
 use futures_util::future::BoxFuture;
 use rustix::fs::{Advice, fadvise, fstatvfs};
 use std::fs::{self, DirBuilder, File};
@@ -9,10 +9,14 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 /// How far a file is filled with zeros beyond its last write.
 const LEAST_AHEAD: u64 = 64 << 10;
 const MOST_AHEAD: u64 = 512 << 10;
+/// Of a place that fails. A disk can take seconds for each.
+const MOST_READS: u32 = 20;
+const READS_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Folder {
     path: PathBuf,
@@ -39,6 +43,30 @@ impl Folder {
     }
 }
 
+/// A start gives up what lies beyond a bad sector, so neither an error that passes nor an outage may read as one.
+fn insist(path: &Path, mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    let (mut tries, began) = (1..MOST_READS, Instant::now());
+    loop {
+        match read() {
+            Err(error) if is_bad_sector(&error) && !can_read_beside(path) => {
+                return Err(io::Error::other(format!("no file of the members' log can be read: {error}")));
+            }
+            Err(error) if is_bad_sector(&error) && tries.next().is_some() && began.elapsed() < READS_WITHIN => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Whether the disk itself gives either end of any file in that one's folder.
+fn can_read_beside(path: &Path) -> bool {
+    let files = path.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten();
+    files.filter_map(|entry| File::open(entry.ok()?.path()).ok()).any(|file| {
+        let _ = fadvise(&file, 0, None, Advice::DontNeed);
+        let last = file.metadata().map_or(0, |file| file.len().saturating_sub(1));
+        [0, last].into_iter().any(|offset| file.read_exact_at(&mut [0], offset).is_ok())
+    })
+}
+
 impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
@@ -52,7 +80,7 @@ impl Disk for Folder {
         self.on_thread(name, move |path, _| {
             let file = File::open(path)?;
             let mut bytes = vec![0; range.end.min(file.metadata()?.len()).saturating_sub(range.start) as usize];
-            file.read_exact_at(&mut bytes, range.start)?;
+            insist(path, || file.read_exact_at(&mut bytes, range.start))?;
             Ok(bytes)
         })
     }

@@ -35,7 +35,7 @@ impl Process {
     }
 
     async fn copy_from(&self, source: MemberId) {
-        // A replica with no checkpoint knows of no other member, and the leader offers it a snapshot.
+        // A replica with no checkpoint gets a snapshot from the leader, or from a member that it has polled.
         let Some(last) = self.applied().applied else { return };
         // A copy must not cost it what only its log has.
         let last = self.log.kept_from_upgrade().map_or(last, |logged| logged.max(last));

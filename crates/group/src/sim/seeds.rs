@@ -1,10 +1,11 @@
 //! One run for each seed: a group under load and faults, which must then heal and agree.
 
+use super::backlogs::lag_and_read;
 use super::faults::Nemesis;
 use super::oracle::Oracle;
 use super::world::World;
 use super::{chance, pause};
-use crate::task::simulated;
+use crate::task::{simulated, spawn};
 use crate::tuning::Tuning;
 use parking_lot::Mutex;
 use splitmesh_planted::{Bug, plant};
@@ -19,6 +20,8 @@ use tracing_subscriber::prelude::*;
 const WITH_BAD_PAGES: u64 = 1_000_000_000;
 /// From here on the members are also so far apart that rounds overlap.
 const WITH_DISTANCE: u64 = 2_000_000_000;
+/// From here on their replicas also lag, so that barriers stop short of the log's end.
+const WITH_BACKLOGS: u64 = 3_000_000_000;
 
 #[derive(Debug, PartialEq)]
 struct Summary {
@@ -49,6 +52,9 @@ async fn simulate(seed: u64) -> Summary {
     *world.longest_gap.lock() = Some(*fastrand::choice(&[60, 150, 300]).unwrap() * count as u64);
     if seed >= WITH_DISTANCE {
         *world.net.distance.lock() = Duration::from_millis(fastrand::u64(2..=15));
+    }
+    if seed >= WITH_BACKLOGS {
+        spawn(lag_and_read(world.clone()));
     }
     Nemesis::rage(world.clone(), fastrand::usize(2..=12), seed >= WITH_BAD_PAGES).await;
     world.note("healed");
@@ -132,6 +138,11 @@ fn promises_hold_under_faults_and_bad_pages() {
 #[test]
 fn promises_hold_between_distant_members() {
     run_all(WITH_DISTANCE..WITH_DISTANCE + 60, 2);
+}
+
+#[test]
+fn promises_hold_while_replicas_lag() {
+    run_all(WITH_BACKLOGS..WITH_BACKLOGS + 60, 2);
 }
 
 /// `SEEDS=FIRST..END`, and `THREADS`. A single seed prints its log.

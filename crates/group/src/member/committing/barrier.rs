@@ -94,10 +94,10 @@ async fn applied_by_any_of_a_majority(process: &Process, voters: &Membership) ->
     let mut asking: FuturesUnordered<_> = others.map(ask).collect();
     let mut heard = BTreeMap::from([(process.me, own_applied(process)?)]);
     while !voters.is_quorum(|voter| heard.contains_key(&voter)) && !is_planted(Bug::BarrierAsksNoMajority) {
-        match asking.next().await? {
-            (voter, Some(Reply::ReadIndex(applied))) => heard.insert(voter, applied),
-            _ => return None,
-        };
+        // Any majority will do, so a voter that is away or does not serve is passed over.
+        if let (voter, Some(Reply::ReadIndex(applied))) = asking.next().await? {
+            heard.insert(voter, applied);
+        }
     }
     heard.into_values().max()
 }

@@ -16,6 +16,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const PAGE: usize = 4096;
+const USUAL_SHARES: [usize; 3] = [2, 30, 1_000];
 const FAILING_FILES: [&str; 4] = ["/data", "/store.db", "/redo", "/bodies"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -53,6 +54,8 @@ pub enum Fault {
     Ambush,
     /// Flip bits in a member's database
     BadPages,
+    /// Restart a member, and flip bits just before it catches up, so that commands are the first to meet them
+    BadColdPages,
     BadBodies,
     /// Cut the field office's power, perhaps after failed syncs
     FieldCrash,
@@ -165,14 +168,17 @@ impl Nemesis {
             Fault::BadPages => {
                 let member = if self.weaken(member) { Some(member) } else { self.weaken_further() };
                 member
-                    .map(|member| self.flip_bits(member, |name| name.contains(".db") || name == "redo"))
+                    .map(|member| self.flip_bits(member, &USUAL_SHARES, |name| name.contains(".db") || name == "redo"))
                     .transpose()?;
                 // A running member has most pages in its cache.
                 self.kill(member.filter(|_| rng.bool()).as_slice()).await;
             }
-            Fault::BadBodies if self.weaken(member) => self.flip_bits(member, |name| name == "bodies")?,
+            Fault::BadColdPages if self.weaken(member) => self.spoil_cold_pages(member).await?,
+            Fault::BadBodies if self.weaken(member) => {
+                self.flip_bits(member, &USUAL_SHARES, |name| name == "bodies")?
+            }
             Fault::FaultyMemory if self.weaken(member) => self.spoil_memory(member, self.a_while()).await?,
-            Fault::BadBodies | Fault::FaultyMemory => {}
+            Fault::BadColdPages | Fault::BadBodies | Fault::FaultyMemory => {}
             Fault::WrongSource => self.offer_wrong_source(leader.unwrap_or(member)).await?,
         }
         world.note(format!("FAULT {fault:?} at {member} is over"));
@@ -352,9 +358,26 @@ impl Nemesis {
         Ok(())
     }
 
-    fn flip_bits(&self, member: Machine, is_chosen: impl Fn(&str) -> bool) -> io::Result<()> {
+    /// A start checks the pages, and catching up takes them into the cache. A cut holds the member between the two.
+    async fn spoil_cold_pages(&self, member: Machine) -> io::Result<()> {
+        let (network, world) = (&self.network, &self.network.world);
+        if let Some(process) = network.process(member) {
+            world.terminate(process);
+            network.in_time("a member to stop", async { _ = world.ended(process).await }).await;
+        }
+        let start = async {
+            network.start(member);
+            world.sleep(Duration::from_secs(1)).await;
+        };
+        world.cut(&both_ways(&[member], &network.members), start).await;
+        // With every page bad, a batch would fail before its first command.
+        self.flip_bits(member, &[4, 8, 16], |name| name.contains(".db"))
+    }
+
+    /// In about one page of so many, which it draws from `shares`.
+    fn flip_bits(&self, member: Machine, shares: &[usize], is_chosen: impl Fn(&str) -> bool) -> io::Result<()> {
         let mut rng = self.network.world.rng();
-        let one_in = [2, 30, 1_000][rng.usize(..3)];
+        let one_in = shares[rng.usize(..shares.len())];
         for (path, bytes) in read_image(&self.network.data(member))? {
             if path.file_name().is_some_and(|name| is_chosen(&name.to_string_lossy())) && rng.u8(..3) > 0 {
                 let file = File::options().write(true).open(&path)?;

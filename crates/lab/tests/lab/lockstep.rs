@@ -68,7 +68,7 @@ fn two_workers_that_hold_the_same_mail_are_caught() {
 
 #[test]
 fn damage_that_is_taken_for_an_outcome_is_caught() {
-    assert_caught(Bug::DamageIsAnOutcome, "bad-pages");
+    assert_caught(Bug::DamageIsAnOutcome, "bad-cold-pages");
 }
 
 #[test]

@@ -65,7 +65,7 @@ So the leader asks a majority what they have applied, beside the heartbeats that
 - Other voters may have confirmed more. The answer must be past the last change of voters.
 - A new era may have replaced confirmed entries. The answer must be an entry of this leader.
 
-Nobody else has yet tried to refute this argument. The group's simulator checks every barrier against all that was confirmed, and catches a leader that asks nobody.
+An independent tester (a model) [tried to refute this argument](#a-second-look), and could not. The group's simulator checks every barrier against all that was confirmed, and catches a leader that asks nobody.
 
 ## The window
 
@@ -105,6 +105,35 @@ Every commit woke every waiting list and claim, and each read the store. Now one
 Version 0.6 kept a send waiting for 1.7 s when the leader fell silent at 70% load. Here the leader was stopped with SIGSTOP, while a probe wrote at both other members every 50 ms.
 The longest waits were 0.82 s while the hub received notes, 0.75 s for the mission's sizes, and 0.88 s while it sent notes, at 50 to 70% of its best. All that waited was answered within 0.06 s of each other.
 So the further second did not show, and it is not explained. The earlier build was not probed, and the members were not apart.
+
+## A second look
+
+An independent tester (a model) found no loss, wrong answer or lost wake-up. It found one slow path, and three gaps in the tests.
+
+**One dead member undid the shorter barrier.** The leader gave up at the first voter that did not answer, and a dead one refuses at once. So every read waited for the whole log again: 1.6 s in the simulator,
+against under 0.2 s. Any majority of serving voters will do, so such a voter is now passed over.
+
+**The simulator's faults hardly met that barrier,** since its replicas applied entries in no time. Seeds from 3,000,000,000 have replicas that lag by turns, and a read every 10 ms. 400 passed.
+Each of the three fallbacks was then taken out. Without the one for restarts, one seed in 400 failed, so that has a scenario of its own now.
+Without the one for changes of voters, or that for eras, no seed failed in five minutes: those two rest on the argument alone.
+So do twins: a leader has links to one process of a member, and drops them all when it meets a later one.
+
+**Lockstep caught damage that is taken for an outcome only by luck,** at one seed in 55, since a running member has its pages in its cache, and a start checks them.
+Spoiling every page once the member served again caught it in none of 20 seeds: catching up had filled the cache. `bad-cold-pages` holds the member between its start and its catching up, and catches it in 10 of 16.
+
+**The second copy's place had no test.** With two zones of two members it follows the collector, and never into the first copy's zone.
+
+Real processes, with the members 20 ms apart, showed no collected, skipped or stale mail under a flood while members were paused, killed and stopped. Waiting claims were woken by lapses, releases and revocations, behind rivals that hung up.
+These are single runs of development builds on a busy machine, so they show only that nothing starves:
+
+| notes a second, 20 ms apart | delivered | before | read | before |
+| --- | --- | --- | --- | --- |
+| calm | 2,066 | 2,278 | 6,546 | 3,777 |
+| a member that runs a tenth of the time, each in turn | 318 to 1,608 | 367 to 1,693 | 2,610 to 5,972 | 2,332 to 4,373 |
+| 15 clients send 11,000 a second meanwhile | 326 | 291 | 1,182 | 472 |
+
+An answer that is under way when its mail is collected elsewhere went on for 6 MiB, where it was 3: the rest had been fetched ahead. After a pause of 3 s it was 3 again.
+After a revocation only what the sockets held came, as before.
 
 ## What is left
 

@@ -45,7 +45,8 @@ pub fn run(args: &Args) -> Result<()> {
     }
     plant_chosen_bug();
     PANEL.get_or_init(|| panel.clone());
-    let _log = logging::init()?;
+    // With one more thread a node, the mission would pass the kernel's default limit of 32,768.
+    logging::init_without_a_thread()?;
     if spec.is_bare {
         run_over(&args.dir, &rig, &spec, |tcp| Ok(Bare { tcp, panel: panel.clone() }))
     } else {

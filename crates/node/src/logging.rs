@@ -9,6 +9,7 @@ use std::io::{IsTerminal, stderr};
 use std::os::fd::AsFd;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
 
 const LEVEL_VARIABLE: &str = "SPLITMESH_LOG";
@@ -26,15 +27,23 @@ impl Drop for Log {
 pub fn init() -> Result<Log> {
     let queue = Queue::to(File::from(stderr().as_fd().try_clone_to_owned()?))?;
     let log = Log(queue.clone());
-    let logs = tracing_subscriber::fmt().with_max_level(level()?).with_writer(move || queue.clone());
-    let logs = logs.with_target(false);
+    write_to(move || queue.clone()).map(|()| log)
+}
+
+/// In place of [`init`] where standard error is a file, and threads are scarce.
+pub fn init_without_a_thread() -> Result<()> {
+    write_to(stderr)
+}
+
+fn write_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) -> Result<()> {
+    let logs = tracing_subscriber::fmt().with_max_level(level()?).with_writer(writer).with_target(false);
     // Raft's own lines are many, and can quote a log entry. The group logs what an operator needs.
     let ours = Targets::new().with_default(LevelFilter::TRACE).with_target("openraft", LevelFilter::OFF);
     let started = match stderr().is_terminal() {
         true => logs.finish().with(ours).try_init(),
         false => logs.json().flatten_event(true).finish().with(ours).try_init(),
     };
-    started.map(|()| log).map_err(|error| anyhow!(error))
+    started.map_err(|error| anyhow!(error))
 }
 
 fn level() -> Result<LevelFilter> {

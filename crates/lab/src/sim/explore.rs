@@ -100,6 +100,13 @@ impl Findings {
         }
     }
 
+    /// Whether more of so many seeds stayed slow after their last fault than chance explains.
+    pub fn are_many_slow(&self, seeds: usize) -> bool {
+        self.counts
+            .get(aftermath::STAYED_SLOW)
+            .is_some_and(|slow| *slow > 2 + seeds as u64 / aftermath::SEEDS_FOR_ONE_SLOW)
+    }
+
     pub fn add(&mut self, other: Self) {
         self.breaches.extend(other.breaches);
         self.messages += other.messages;
@@ -145,10 +152,9 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
     let missed: Vec<_> = limits::names().filter(|name| is_whole && !total.limits.contains_key(name)).collect();
     total.limits.iter().for_each(|(name, count)| println!("{count:>12}  seeds seen to reach {name}"));
     missed.iter().for_each(|name| println!("never reached: {name}"));
-    let slow = total.counts.get(aftermath::STAYED_SLOW).copied().unwrap_or(0);
-    let are_many_slow = slow > 2 + seeds as u64 / aftermath::SEEDS_FOR_ONE_SLOW;
+    let are_many_slow = total.are_many_slow(seeds);
     if are_many_slow {
-        println!("too many seeds stayed slow after their last fault: {slow}");
+        println!("too many seeds stayed slow after their last fault");
     }
     Ok(failed == 0 && missed.is_empty() && !are_many_slow)
 }

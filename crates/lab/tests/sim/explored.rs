@@ -3,9 +3,10 @@
 use splitmesh_lab::sim::{Findings, explore_seed, explore_wide_seed};
 
 pub fn explore_clean(seeds: impl IntoIterator<Item = u64>) -> Findings {
-    let mut total = Findings::default();
-    seeds.into_iter().for_each(|seed| total.add(explore_seed(seed, false).unwrap()));
+    let (seeds, mut total) = (Vec::from_iter(seeds), Findings::default());
+    seeds.iter().for_each(|seed| total.add(explore_seed(*seed, false).unwrap()));
     assert!(total.breaches.is_empty(), "{:#?}", total.breaches);
+    assert!(!total.are_many_slow(seeds.len()), "{:#?}", total.counts);
     total
 }
 

@@ -1,7 +1,7 @@
 //! Each planted bug must be caught, as a breach of its own promise, by seeds that pass without it.
 
 use splitmesh_lab::check::Promise;
-use splitmesh_lab::sim::{explore_seed, has_mailboxes};
+use splitmesh_lab::sim::{Findings, explore_seed, has_mailboxes};
 use splitmesh_planted::{Bug, plant};
 
 #[track_caller]
@@ -102,11 +102,13 @@ fn pings_beyond_the_budget_are_caught() {
 
 #[test]
 fn an_estimate_that_never_comes_back_is_caught() {
-    let stays_slow = |seed: &u64| {
-        explore_seed(*seed, false).unwrap().counts.contains_key("seed whose notes stayed slow after the last fault")
-    };
     plant(Some(Bug::LagNeverFades));
-    let seed = (0..150).filter(|seed| seed % 6 != 2).find(stays_slow).expect("no seed caught it");
+    let mut total = Findings::default();
+    let fails_the_run = (0..150).any(|seed| {
+        total.add(explore_seed(seed, false).unwrap());
+        total.are_many_slow(150)
+    });
     plant(None);
-    assert!(!stays_slow(&seed));
+    // The same seeds pass without it, in `explored`.
+    assert!(fails_the_run, "{:#?}", total.counts);
 }

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Sim, Thief, uniform_workload};
-use splitmesh_lab::workload::{Action, Jam, Node};
+use splitmesh_lab::workload::{Action, Jam, Node, Target};
 use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer, TransferId, Want};
 use splitmesh_protocol::{Incarnation, Ranges, Stream};
 use splitmesh_sharing::Shape;
@@ -151,6 +151,24 @@ fn a_thief_who_lies_about_every_size_gets_bounded_memory_and_slows_nobody() {
     });
     assert!(growth < OFFICE_MEMORY, "{growth} bytes");
     assert!(sim.breaches().is_empty());
+}
+
+#[test]
+fn a_thief_who_keeps_asking_for_wide_answers_hides_no_dead_operator() {
+    let mut sim = network(3);
+    let (mut thief, mut control) = steal(&mut sim);
+    let mut converse = |sim: &mut Sim, time: Duration| {
+        for _ in 0..time.as_millis() / 200 {
+            control.serial.count += 1_000;
+            thief.send_control(sim, &Control { ask: Control::MAX_LANES, ..control.clone() });
+            sim.send(BYSTANDER, RECIPIENT, 100);
+            sim.run_for(ms(200));
+        }
+        sim.status(RECIPIENT).unwrap().links_up
+    };
+    assert_eq!(converse(&mut sim, seconds(15)), 72);
+    act(&mut sim, [0, 1].map(Target::Operator).map(Action::Cut));
+    assert_eq!(converse(&mut sim, seconds(2)), 60);
 }
 
 #[test]

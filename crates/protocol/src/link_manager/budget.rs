@@ -96,6 +96,14 @@ impl Budget {
         self.spent = ((spent + frames as f64 * self.price()).min(spent.max(self.depth * DEEPEST_DEBT)), now);
     }
 
+    /// For repairs and wide frames, of which one peer can draw any number. While relays are prompt they leave the parts
+    /// that find dead links.
+    pub fn charge_for_peer(&mut self, now: Time, frames: usize) {
+        let most = if self.is_strained() { f64::MAX } else { self.spent(now).max(self.limit(Purpose::Surveying)) };
+        self.charge(now, frames);
+        self.spent.0 = self.spent.0.min(most);
+    }
+
     /// Charges for the frames, if they are allowed.
     pub fn take(&mut self, now: Time, purpose: Purpose, frames: usize) -> bool {
         self.allows(now, purpose).then(|| self.charge(now, frames)).is_some()

@@ -173,6 +173,11 @@ impl LinkManager {
         self.detector.budget.charge(now, frames);
     }
 
+    /// The same for those that a peer has drawn.
+    pub fn charge_for_peer(&mut self, now: Time, frames: usize) {
+        self.detector.budget.charge_for_peer(now, frames);
+    }
+
     /// Shares that went by these slots have not arrived.
     pub fn probe(&mut self, now: Time, slots: Vec<Slot>) {
         self.suspect(now, Suspicion::LostShares(slots));

@@ -294,7 +294,7 @@ impl Office {
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
             Event::Log(edit) => self.resuming.edit(edit),
             Event::AwaitsStamp => self.deadlines.stamps.hurry(),
-            Event::Trouble(frames) => self.links.charge(now, frames),
+            Event::Trouble(frames) => self.links.charge_for_peer(now, frames),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => {

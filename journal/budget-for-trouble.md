@@ -86,3 +86,24 @@ at about 1 Mbit/s after 80 s, and notes took 174 ms for 21. Seed 583 (846 ms for
 ## What was not folded in
 
 The allowance for absent peers and the pacers of control frames share out a thin uplink by bytes, and stay. So do the time that dials take, which is needed before any pong, and `pong_lag`, by which a hub sets its window of work.
+
+## What an independent tester (a model) found
+
+**One peer could empty the account.** Wide answers are never refused, and were always charged. So a stolen office that asked for one five times a second left nothing for the pings that find dead links.
+These are the seconds until its victim, while receiving a third office's notes, had dropped two operators that were cut, on four simulated seeds:
+
+| the victim's link | no thief | the thief, before the fix |
+| --- | --- | --- |
+| fast | 1.0 to 1.2 | 15 to over 20 |
+| satellite | 3.3 to 4.1 | 5.8 to over 20 |
+| 384 kbit/s | 2.4 to 4.7 | 5.4 to over 20 |
+
+The notes themselves waited no longer, except on the thin link, which the thief's frames share. While relays are prompt, what a peer draws now comes only from the account's first third. Under strain it is charged in full as before,
+so a thief can still empty the account of an office that is strained. After the fix only the fast link was run, and took under 2 s.
+
+**The count of seeds that stay slow could not fail CI.** Only the command applied it, and CI gives that 4 and 12 seeds. The explorer's tests now apply it to each 150, where 6 fail.
+Seeds are fixed, so it never fails by chance. At 2 slow seeds in 600, a change that only reshuffles them trips it about once in 70,000 times.
+
+**Not found.** Six jammers that drop or hold frames did not slow the finding of dead operators on a fast link. Nor did six that hold them on a satellite link. On the thin link it took 2.3 to 5.8 s with them.
+On real processes, with two operators of twelve paused, the longest stall was 3.1 and 2.8 s, and on 0.7 it was 2.9 and 2.6 s: two runs each of one seed, on a busy machine.
+By reading only: the pings that confirm rules never ask the account, and refused reports and dials have timers. Jammers that delay only pongs were not run.

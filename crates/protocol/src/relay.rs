@@ -61,6 +61,8 @@ struct Neighbour {
     /// The last dial, or loss of a link.
     tried_at: Time,
     pinged: Option<(LinkId, Time)>,
+    /// That ping is one of the few in each round that look out for a cut.
+    is_lookout: bool,
     answered_at: Time,
 }
 
@@ -419,8 +421,17 @@ impl Relay {
         if let Some(neighbour) = self.neighbours.get_mut(&slot)
             && let (Some(link), None) = (neighbour.link(), neighbour.pinged)
         {
-            neighbour.pinged = Some((link, now));
+            (neighbour.pinged, neighbour.is_lookout) = (Some((link, now)), false);
             self.links.ping(now, link);
+        }
+    }
+
+    /// Pings the first few whose links are up. Only their silence is a sign of a cut. Any other that is silent just casts
+    /// no vote: if that too had everybody asked again, one late pong in forty would keep the asking going.
+    fn post_lookouts(&mut self, now: Time, unasked: &[(Slot, LinkId)], count: usize) {
+        for (slot, _) in Vec::from_iter(unasked.iter().filter(|(_, link)| self.links.is_up(*link)).take(count)) {
+            self.ping(now, *slot);
+            self.neighbours.entry(*slot).or_default().is_lookout = true;
         }
     }
 
@@ -461,6 +472,7 @@ impl Relay {
         let is_missed = |own_operator: bool| {
             self.neighbours.iter().any(|(slot, neighbour)| {
                 (slot.operator == self.slot.operator) == own_operator
+                    && neighbour.is_lookout
                     && neighbour.pinged.is_some_and(|(_, at)| newly_missed.contains(&at))
             })
         };
@@ -538,6 +550,7 @@ impl Relay {
             linked.truncate(1);
         }
         self.hurry_while_lists_are_unshown(now);
+        self.post_lookouts(now, &linked, 1);
         linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
 
         // The lower slot of a pair dials, unless this one has waited a round for that and lacks votes.
@@ -559,7 +572,17 @@ impl Relay {
             || now < self.started_at + self.links.tuning().upkeep_pause / 2 && self.links.has_handshakes_under_way()
     }
 
-    /// Keeps links to enough relays of other operators, and pings the two that testified longest ago, or all in doubt.
+    /// Leaves out those whose next pong could count for no more than their last, and operators whose votes are all cast.
+    fn keep_those_whose_word_is_lacking(&self, now: Time, linked: &mut Vec<(Slot, LinkId)>) {
+        let witnesses = self.links.witnesses();
+        let has_voted = |slot: &Slot| witnesses.has_just_vouched(now, *slot) && witnesses.may_vote(*slot);
+        let voted = Vec::from_iter(witnesses.showing_with_all_votes(self.roster()).filter(has_voted));
+        let (uncast, are_few) = (witnesses.quorum().uncast(voted.iter().copied()), voted.len() <= self.links.jammers());
+        linked.retain(|(slot, _)| !voted.contains(slot) && (are_few || uncast.contains_key(&slot.operator)));
+    }
+
+    /// Keeps links to enough relays of other operators, and pings the two that testified longest ago. In doubt it also
+    /// pings those whose word it lacks.
     fn ask_witnesses(&mut self, now: Time, lateness: Time) {
         let (upkeep_pause, retry) = (self.links.tuning().upkeep_pause, self.links.link_tuning().retry);
         let is_in_doubt = self.links.witnesses().want_renewal(now);
@@ -598,7 +621,12 @@ impl Relay {
             linked.retain(|(slot, _)| take_vote(&mut votes, *slot));
         }
         linked.sort_by_key(|(slot, _)| self.neighbours[slot].answered_at);
-        linked.truncate(if is_in_doubt || self.links.witnesses().is_unsettled() { usize::MAX } else { 2 });
+        self.post_lookouts(now, &linked, 2);
+        match (self.links.witnesses().is_unsettled(), is_in_doubt) {
+            (true, _) => {}
+            (false, true) => self.keep_those_whose_word_is_lacking(now, &mut linked),
+            (false, false) => linked.truncate(2),
+        }
         linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
 
         uncast.remove(&self.slot.operator);

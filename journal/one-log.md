@@ -71,7 +71,7 @@ After a failed sync Linux keeps blocks that the disk lacks, so a start cannot be
 | Failed sync of `redo` | The commit is in doubt. The next flush writes the same blocks again, and none that was confirmed. | It restarts, and the start copies all that was not counted. |
 | Failed sync of `store.db` | As before: the next checkpoint copies all again. | It restarts. |
 | Full disk | The commit is refused before it is whole in the WAL. A start needs no room, but to rebuild a WAL, for which it gives up `ballast`. If that is not enough, it says that it lacks room. | The same |
-| WAL or `redo` deleted, emptied or old, after a kill | Nothing: either alone will do. With `redo` deleted it goes on as after a restore. | The same |
+| WAL or `redo` deleted, emptied or old, after a kill | Nothing: either alone will do. With `redo` deleted or emptied it goes on as after a restore. | The same |
 | `redo` lost and a power cut, or both lost | Nothing if the checkpoint was done. Otherwise the only copy is gone: it refuses, and says so. | It copies another's. |
 | `redo` lost, a power cut, and `commits` old | The commits since the last checkpoint are gone, and it goes on as after a restore, and says so. See below. | The group's log has them. |
 | `commits` lost | As before: it goes on as after a restore. | As before |
@@ -79,7 +79,7 @@ After a failed sync Linux keeps blocks that the disk lacks, so a start cannot be
 
 **A cut, with `redo` gone and `commits` old,** leaves the files of an office that lost power and `redo` just before those commits. The WAL is not synced. `bodies` and `versions` are written ahead of a flush, so they are ahead in that innocent history too. `parity` and `store.db` move only at a checkpoint, and if one has come the start sees it.
 So no start can tell, and a third synced file would only move the case to one fault more. The first answer was to put it beyond the fault model. A second reader (a model) refuted that: the innocent office must start unaided, but need not start unmarked.
-A store whose `redo` is gone is now checked against its count, and then deletes that, so it goes on as one does that has lost `commits`. The price is a restore's marks where nothing was lost. A `redo` that is put back along with `commits`, or to when it was empty, is a snapshot of the disk, which only the relays can show.
+A store whose `redo` is gone is now checked against its count, and then deletes that, so it goes on as one does that has lost `commits`. The price is a restore's marks where nothing was lost. A `redo` that is put back along with `commits` is a snapshot of the disk, which only the relays can show.
 
 ## Secrecy, erasure and replay
 
@@ -157,6 +157,33 @@ Every block of a plain office passed `no_bad_block`, in all eight ways. Of a lon
 `each_call_fails_in_one_way` passed, in 33 minutes on a busy machine. `each_call_fails_in_every_way` and power cuts of an ext4 image were not run.
 
 **Weaker with changed words.** A group that lacks two blocks gives nothing, where its other blocks used to be laid over the WAL. That matters only if the WAL is bad in the same frames, or in a base of later ones.
+
+## What a third tester (a model) found, mostly at members
+
+An independent tester (a model) gave three members under load random faults: cuts that mixed and tore unsynced blocks, cut and failing starts, bad blocks, and reads that failed in chosen files.
+
+| find | cause and fix | test |
+| --- | --- | --- |
+| All members start after a power cut, before their disks can be read. 9 to 11 of 40 accepted messages were lost, also in 0.7. | One `EIO` in the members' log counted as a bad sector, so the start deleted the only copies of the last half second. A read now has 20 tries, which count only while another read of that folder works. Otherwise the start fails. | `members_start_in_an_outage.py` |
+| The same with only the database's files failing, even 3 reads in 100. 3 to 35 of 300 were lost. | A member that could not read its checkpoint counted as an empty disk, and so emptied its log. It still counts as one, but leaves the log alone and runs no Raft. It copies a member that it has polled, or waits until it can read its own. | The same |
+| `repair`, also a start's own, hid that `redo` was gone. So did an emptied `redo`. | The repair's new files said nothing of it. Both now count as gone, and the store leaves one byte where it empties that file itself. | `neither_an_empty_file_nor_a_repair…` |
+
+The first fix alone passed its script, since the log's errors ended the start before the second cause could act. Only more random rounds showed that one.
+
+**Tried in vain.**
+
+- 33 cuts of three members' images of ext4, some in starts and just after a generation began, with 33,000 messages.
+- Commits and checkpoints beside a member's parity, and then two bad pages (`a_members_parity_mends…`).
+- A bad first block of `redo` and a kill, twelve times, on a disk that stayed full.
+- No upgrade from 0.7, killed or stopped, no stop and no repair of sound files passed for a restore. A `redo` that is deleted after a clean stop must: those are also the files of an office that started again, lost power, and had `commits` put back.
+- A million runs of the target `redo_changes`, built with the decoder's file alone.
+
+**Left as it is.**
+
+- An office that is killed within 5 s of each start never checkpoints, and each log grows by 9 KB a start. If each start also dies between its flush and its count, each copies all that is uncounted: 60 such starts took `redo` from 1 to 3 MB, and from 4 to 17 MB with a bad first block.
+- A `redo` that is zeroed or old, with `commits` old and a power cut, is still silent. A torn first flush can leave the same file.
+- A member that sets its log aside still loses it, if the replica that it copies is older than the log's start.
+- `half_copied_log_is_deleted.py` takes 115 s, as each deleted `redo` is now a restore. From the third in a row, a repeated send waits about 20 s. It does so in 0.7 without `commits`.
 
 ## What it costs
 

@@ -59,6 +59,7 @@ pub use content::wear::{WearWatch, Worn};
 pub use database::FileId;
 pub use database::pages::SUSPECT_MARK;
 pub use database::parity::sum_new_database;
+pub use database::redo::Bases as RedoBases;
 pub use disk::{Disk, Gauge};
 pub use error::{Error, Result};
 pub use history::Offer;

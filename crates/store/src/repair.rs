@@ -320,7 +320,9 @@ fn replace(unchecked: Database, dir: &Path, loss: Loss, ties: Ties) -> Result<Re
         }
         Survey::take(&copy, 0, Default::default(), placed.len() as u64)?;
         // It is no older than the file that it replaces, and must not be taken for a copy that was put back.
-        let is_current = totals.file == Some(database::file_id(dir)?) && dir.join(commit_count::FILE).try_exists()?;
+        let is_current = totals.file == Some(database::file_id(dir)?)
+            && dir.join(commit_count::FILE).try_exists()?
+            && !redo::is_gone(dir)?;
         let has_gone_back = totals.file.is_none() || written_off.commits + written_off.records + old_pages > 0;
         if has_gone_back && totals.header.epoch_state == EpochState::Old {
             totals.file = None;

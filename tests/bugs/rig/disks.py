@@ -75,7 +75,7 @@ def database_alone(path):
     with contextlib.closing(sqlite3.connect(path)) as db:
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         if (redo := path.with_name("redo")).exists():
-            redo.write_bytes(b"")
+            redo.write_bytes(bytes(PAGE))
         yield db
 
 

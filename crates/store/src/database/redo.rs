@@ -8,7 +8,8 @@ mod changes;
 mod replay;
 mod restore;
 
-pub use restore::{drop_count_if_gone, restore};
+pub use changes::Bases;
+pub use restore::{drop_count_if_gone, is_gone, restore};
 
 use super::commit_count;
 use super::pages::PAGE_BYTES;
@@ -16,7 +17,7 @@ use super::parity::WITNESS_PAGE;
 use super::wal::{self, Frame, FrameBytes, Header, Salt, Wal};
 use crate::database;
 use blocks::{Generation, Group, Groups};
-use changes::{Bases, Change};
+use changes::Change;
 use replay::{Overlay, Replay};
 use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
@@ -102,7 +103,7 @@ impl Redo {
         let (committed, mut frames, mut end, mut has_more) = (wal.committed(), 0, 0, false);
         if committed.is_empty() && known[0].is_some() {
             // What is left of the last generation has holes, or the WAL would have its commits.
-            wal::unless_full(wal::zero_from(&file, 0), || file.set_len(0).and_then(|()| file.sync_all()))?;
+            wal::unless_full(wal::zero_from(&file, 0), || cut(&file, 0).and_then(|()| file.sync_all()))?;
         } else if known[0].is_some_and(|logged| logged.is_same_life(generation)) {
             let counted = counted.filter(|it| it.generation.is_same_life(generation));
             let counted_frames = counted.map_or(0, |it| it.frames).min(committed.len() as u64);
@@ -176,7 +177,7 @@ impl Redo {
                 .metadata()
                 .map_or(u64::MAX, |wal| (2 * wal.len()).next_multiple_of(PAGE_BYTES as u64) + KEPT_BYTES),
         };
-        if self.len > kept && self.file.set_len(kept).is_ok() {
+        if self.len > kept && cut(&self.file, kept).is_ok() {
             self.len = kept;
         }
     }
@@ -287,10 +288,15 @@ impl Redo {
 
     /// It needs no room. The WAL must be durable, in case a start had none for its flush.
     pub fn cut_failed_commit(&mut self) -> io::Result<()> {
-        self.file.set_len(self.end)?;
+        cut(&self.file, self.end)?;
         self.len = self.end;
         self.file.sync_all().inspect(|()| self.may_have_failed_commit = false)
     }
+}
+
+/// It leaves a byte, so that the file does not read as [gone](is_gone).
+fn cut(file: &File, len: u64) -> io::Result<()> {
+    file.set_len(len.max(1))
 }
 
 impl Flush {

@@ -162,7 +162,7 @@ fn a_start_makes_durable_again_all_that_was_not_counted() {
     let failed = killed.blocks_changed_since(before, REDO);
     start(&uncounted).without(WAL).with_blocks(REDO, failed, before.file(REDO)).assert_starts("a commit's flush");
 
-    let first = start(&killed.with(REDO, &[]));
+    let first = start(&killed.with(REDO, &[0]));
     first.without(WAL).assert_starts("the start has flushed all");
     let failed = first.blocks_changed_since(&first.with(REDO, &[]), REDO);
     start(&killed.with(REDO, first.file(REDO))).without(WAL).with_blocks(REDO, failed, &[]).assert_starts("a start's");
@@ -249,6 +249,58 @@ fn a_store_whose_redo_log_is_gone_goes_on_as_after_a_restore_however_often_its_s
     assert!(!is_old());
     fs::remove_file(dir.path().join(REDO)).unwrap();
     assert!(is_old() && is_old());
+}
+
+#[test]
+fn neither_an_empty_file_nor_a_repair_hides_that_the_redo_log_is_gone() {
+    let losses: [fn(std::path::PathBuf) -> std::io::Result<()>; 3] =
+        [|_| Ok(()), fs::remove_file, |redo| fs::write(redo, [])];
+    for ((nth, lose), is_repaired) in losses.iter().enumerate().flat_map(|it| [(it, false), (it, true)]) {
+        let (dir, store, _) = filled(20);
+        drop(store);
+        lose(dir.path().join(REDO)).unwrap();
+        is_repaired.then(|| repair(dir.path(), OWNER, &KEY, false).unwrap());
+        let is_old = open(dir.path(), 2).unwrap().1.header.epoch_state == EpochState::Old;
+        assert_eq!(is_old, nth > 0, "{nth} {is_repaired}");
+    }
+}
+
+#[test]
+fn a_redo_log_that_the_store_has_emptied_itself_is_not_gone() {
+    let (dir, mut store, _) = filled(20);
+    store.checkpoint().unwrap();
+    store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    drop(store);
+    assert!(dir.path().join(REDO).metadata().unwrap().len() < PAGE_BYTES as u64);
+    assert_ne!(open(dir.path(), 2).unwrap().1.header.epoch_state, EpochState::Old);
+}
+
+#[test]
+fn a_members_parity_mends_any_two_pages_though_commits_ran_beside_each_update() {
+    let open = |dir: &Path| Store::open_replica(dir, OWNER, &KEY, (1, true), LIMITS).map(|(store, _)| store);
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open(dir.path()).unwrap();
+    set_members(&mut store, &[1, 2]);
+    let mut syncer = store.syncer().unwrap();
+    for round in 0..20 {
+        std::thread::scope(|scope| {
+            let syncing = scope.spawn(|| (0..5).try_for_each(|_| syncer.sync().and_then(|()| syncer.checkpoint())));
+            for nth in (0..).take_while(|nth| *nth < 20 || !syncing.is_finished()) {
+                let mut commit = store.begin().unwrap();
+                commit.edit_notes(&[(format!("{round} {}", nth % 50), Some(noise(&nth.to_string(), 100)))]).unwrap();
+                commit.finish().unwrap();
+                (nth % 17 == round).then(|| store.checkpoint().unwrap());
+            }
+            syncing.join().unwrap().unwrap();
+        });
+        syncer.sync().unwrap();
+        let killed = Killed::now(&dir, &store);
+        let pages = killed.file(database::FILE).len() / PAGE_BYTES;
+        let bad = noise(&round.to_string(), 2).into_iter().map(|draw| usize::from(draw) % pages);
+        let cut = killed.without(WAL).with_blocks(database::FILE, bad, &[]).damaged(|_| ());
+        database::redo::restore(cut.path()).and_then(|()| database::parity::mend(cut.path())).unwrap();
+        assert_eq!(all_rows(&open(cut.path()).unwrap()), killed.rows, "{round}");
+    }
 }
 
 #[test]

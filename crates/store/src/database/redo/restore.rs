@@ -22,10 +22,16 @@ pub fn restore(dir: &Path) -> io::Result<()> {
     }
 }
 
-/// Without `redo`, only the count can show that a power cut has taken commits, and that may be old too. So a store that
-/// has met its count gives it up, and goes on as any does that has none. Says whether it did.
+/// Whether `redo` has been deleted or emptied since a flush. Only the count can then show that a power cut has taken commits,
+/// and that may be old too.
+pub fn is_gone(dir: &Path) -> io::Result<bool> {
+    let len = open_if_there(dir, FILE)?.map_or(Ok(0), |file| file.metadata().map(|file| file.len()))?;
+    Ok(len == 0 && commit_count::position(dir).is_some())
+}
+
+/// A store that has met its count gives it up, and goes on as any does that has none. Says whether it did.
 pub fn drop_count_if_gone(dir: &Path) -> io::Result<bool> {
-    if dir.join(FILE).try_exists()? || commit_count::position(dir).is_none() {
+    if !is_gone(dir)? {
         return Ok(false);
     }
     tracing::error!("`{FILE}` is gone, so the last writes may be too: the office goes on as after a restore");

@@ -208,3 +208,54 @@ fn news_that_waits_is_saved_once_it_is_pressed_or_its_office_leaves_or_the_relay
         assert_eq!(saved_at(&mut relay, SECOND), 1);
     }
 }
+
+/// Links the relay to all others, and runs it for ten minutes. `delay` is given the time, the neighbour and the number of
+/// each ping, and `None` is no pong. Returns the pings, and when the relay last had a quorum.
+fn run_among_all(delay: impl Fn(Time, Slot, usize) -> Option<Time>) -> (usize, Time) {
+    let (network, mut relay) = start();
+    network.relays[1..].iter().for_each(|other| _ = connect(&mut relay, other));
+    let pong = Frame::Pong {
+        roster_digest: network.roster.digest(),
+        clock_ms: None,
+        edition: network.roster.edition(),
+        is_unconfirmed: None,
+        lead: None,
+        lead_showing: None,
+        caveats: None,
+        unlisted_anchors: None,
+    };
+    let (mut pings, mut had_quorum_at, mut pongs) = (0, Time::ZERO, Vec::new());
+    for now in (0..6000).map(|step| SECOND * step / 10) {
+        for (_, link) in pongs.extract_if(.., |(at, _)| *at <= now) {
+            relay.on_frame(now, link, &pong.encode());
+        }
+        relay.advance(now);
+        while let Some(action) = relay.poll_link() {
+            if let LinkAction::Send { link, frame } = action
+                && frame == Frame::Ping.encode()
+            {
+                pings += 1;
+                pongs.extend(delay(now, relay.neighbour_on[&link], pings).map(|delay| (now + delay, link)));
+            }
+        }
+        had_quorum_at = if relay.standing(now).has_quorum { now } else { had_quorum_at };
+    }
+    (pings, had_quorum_at)
+}
+
+#[test]
+fn a_few_late_pongs_do_not_keep_a_relay_asking_everybody() {
+    let (calm, _) = run_among_all(|_, _, _| Some(Time::ZERO));
+    let (pings, had_quorum_at) = run_among_all(|_, _, ping| Some(if ping % 29 == 0 { SECOND * 9 } else { Time::ZERO }));
+    assert!(pings < calm * 5 / 2 && had_quorum_at > SECOND * 599, "{pings} pings against {calm}; {had_quorum_at:?}");
+}
+
+#[test]
+fn a_relay_that_has_no_quorum_leaves_alone_those_who_have_voted() {
+    let (calm, _) = run_among_all(|_, _, _| Some(Time::ZERO));
+    let cut_at = SECOND * 30;
+    let (pings, had_quorum_at) =
+        run_among_all(|now, slot, _| (now < cut_at || slot.operator.0 < 6).then_some(Time::ZERO));
+    assert!((cut_at..cut_at + SECOND * 35).contains(&had_quorum_at), "{had_quorum_at:?}");
+    assert!(pings < calm * 6, "{pings} pings against {calm}");
+}

@@ -107,3 +107,8 @@ Seeds are fixed, so it never fails by chance. At 2 slow seeds in 600, a change t
 **Not found.** Six jammers that drop or hold frames did not slow the finding of dead operators on a fast link. Nor did six that hold them on a satellite link. On the thin link it took 2.3 to 5.8 s with them.
 On real processes, with two operators of twelve paused, the longest stall was 3.1 and 2.8 s, and on 0.7 it was 2.9 and 2.6 s: two runs each of one seed, on a busy machine.
 By reading only: the pings that confirm rules never ask the account, and refused reports and dials have timers. Jammers that delay only pongs were not run.
+
+**Pings that one peer draws are still charged in full.** Another independent tester (a model) found this by reading, and ran nothing.
+A thief that leaves a transfer stalled, and asks every 2 s, draws a sweep each time. On quiet links that costs up to 50 frames, while an account for 72 links earns 5.
+A recipient that acknowledges one share has every quiet link pinged, which is the whole account. Those pings can find a dead operator themselves, so the delay may be shorter than above.
+Sweeps have a pace of their own, and could ask the account only under strain.

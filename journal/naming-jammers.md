@@ -63,11 +63,3 @@ have covered the 20 droppers that began this. The list ends with the delegate's 
 - A relay's version is known only from the link's protocol. A field in each pong would cost idle bytes.
 - An observer keeps findings in memory. After its restart they are back within four minutes.
 - Nothing was run with 3,000 offices, so one more witness for each 200 is a guess.
-
-## A reading of the lookouts
-
-An independent tester (a model) read the change by which only three routine pings raise a doubt, and ran nothing. It found no way to confirm old rules for longer: what counts as a vote, and its life of 60 s, are unchanged.
-A jammer that answers as a lookout goes to the back of the line, and one that does not raises the doubt.
-
-It did find that a doubt can last longer. A jammer's pong can show the right lists and claim newer rules, or no lead. It then casts no vote, but passes for one that has, so honest relays of its operator are asked only as lookouts.
-That matters only when so many operators are out that the jammers' votes are needed. The cure would be to judge a pong there as the count does.

@@ -78,3 +78,11 @@ All in the simulator, with 120 or 160 relays and two or three seeds. "Without" i
 
 Each figure is the worst seed's. So a split stops well within two minutes, and lanes lose nothing. **A start is slower** where dials go unanswered or paths are long, since a long path counts as lateness. That was left as it is: the relay is only unconfirmed meanwhile.
 Lanes on 600 relays, and a stolen office that spends a late relay's budget, were not tried. Reading the code of a relay's skipped turns showed no timer that is missed.
+
+## A reading of the lookouts
+
+An independent tester (a model) read the change by which only three routine pings raise a doubt, and ran nothing. It found no way to confirm old rules for longer: what counts as a vote, and its life of 60 s, are unchanged.
+A jammer that answers as a lookout goes to the back of the line, and one that does not raises the doubt.
+
+It did find that a doubt can last longer. A jammer's pong can show the right lists and claim newer rules, or no lead. It then casts no vote, but passes for one that has, so honest relays of its operator are asked only as lookouts.
+That matters only when so many operators are out that the jammers' votes are needed. The cure would be to judge a pong there as the count does.

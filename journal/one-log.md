@@ -185,7 +185,7 @@ The first fix alone passed its script, since the log's errors ended the start be
 - A member that sets its log aside still loses it, if the replica that it copies is older than the log's start.
   A second independent tester (a model) showed that this loses mail within the fault model, also in 0.7. One member was away for longer than a restart keeps the log, which is 16,384 entries, or as few as 256 on a full disk.
   The other two then started with 15 s of failing reads. Both put its database in the place of their sound ones, and 600 of 600 accepted messages were gone (`stale_member_is_copied_in_an_outage.py`, which failed in 10 runs of 10).
-  An untried cure is to copy only a member that has applied up to the log's start, or logged up to its end. Two databases that are ruined for good would then wait for a person.
+  So a member now copies only one that has applied up to its log's start, or logged up to its end. That tester proposed the two lines, and the script passes with them. Two databases that are ruined for good, beside a stale third, then wait for a person.
   While the reads fail, each copy is unreadable too, so such a member copies again four times a second.
   With one or two databases overwritten by random bytes, and the third current, the office went on by itself and lost nothing, whether the third ran or restarted.
 - `half_copied_log_is_deleted.py` takes 115 s, as each deleted `redo` is now a restore. From the third in a row, a repeated send waits about 20 s. It does so in 0.7 without `commits`.

@@ -11,12 +11,15 @@ const CHECKSUM: std::ops::Range<usize> = 24..28;
 /// A place, and the bytes to write from there on.
 type Write<'a> = (u16, &'a [u8]);
 
+/// A page, an edit of it, and any damage to what that logs.
+type Step<'a> = (u8, Write<'a>, Option<Write<'a>>);
+
 fn write(bytes: &mut [u8], (at, new): Write) {
     let at = usize::from(at) % bytes.len();
     bytes[at..].iter_mut().zip(new).for_each(|(old, new)| *old = *new);
 }
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, Write, Option<Write>)>, &[u8])| {
+libfuzzer_sys::fuzz_target!(|input: (Vec<Step>, &[u8])| {
     let (steps, mut junk) = input;
     let (mut encoder, mut decoder) = (RedoBases::default(), RedoBases::default());
     let (mut pages, mut frames, mut is_sound) = ([[0; FRAME_BYTES]; 4], Vec::new(), true);

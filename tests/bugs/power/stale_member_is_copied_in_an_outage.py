@@ -1,4 +1,3 @@
-# Expected to fail: accepted messages are gone
 """One member is away for longer than the others keep their log. All then start while the other two cannot read their
 databases. Once they can, the office must have all that it accepted: no disk has lost a byte.
 

@@ -74,6 +74,8 @@ pub async fn run(process: &Arc<Process>) {
         if process.sets_log_aside {
             let best =
                 answers.iter().max_by_key(|answer| (answer.applied.is_some(), answer.flaw.is_none(), answer.applied));
+            // Its own replica may only be unreadable for now, so a copy must leave it its log, or make that needless.
+            let best = best.filter(|best| best.applied >= process.log.purged() || best.last >= process.log.last());
             copy(process, best.and_then(|best| Some((best.member, best.applied?)))).await;
             continue;
         }

@@ -69,6 +69,7 @@ After those runs a doubt came to cost two frames, its ping and its pong. Ten fur
 **Delay beneath TCP still jams,** and we do not know why. It grew only after the operator's return, with resends rising to the end. With 70 offices mail was far behind before the fault, probably because the script's wire was too slow, so that run shows nothing.
 
 In both simulated rows that jam, 1,000 to 2,000 pings a second go on to the end. We take them for relays that lack votes, which no budget may hold, but did not count them by sender there.
+[A later count](lookouts.md) found the causes of all three, and cured the one with delay beneath TCP.
 The six operators' case was not run on the earlier build, so it is not known to be the one that stalled for 29 s.
 
 ```sh

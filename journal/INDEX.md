@@ -21,7 +21,7 @@ Each replaces what earlier pages say of its subject.
 | [where-the-time-goes](where-the-time-goes.md) | The mission's wait and its nodes' time, beside their limits |
 | [jam-in-the-simulator](jam-in-the-simulator.md) | A forwarder that drops, the settings that jam, and the timers that one budget should replace |
 | [speed-of-0.8](speed-of-0.8.md) | What the first speed work bred, and three gains that have a price |
-| [budget-for-trouble](budget-for-trouble.md), [relays-dials](relays-dials.md), [rates-come-back](rates-come-back.md) | The jam's loops, one estimate and one budget, and what still jams |
+| [budget-for-trouble](budget-for-trouble.md), [relays-dials](relays-dials.md), [lookouts](lookouts.md), [rates-come-back](rates-come-back.md) | The jam's loops, one estimate and one budget, and what still jams |
 | [syncs-off-the-path](syncs-off-the-path.md), [news-in-one-sync](news-in-one-sync.md), [bytes-written](bytes-written.md) | Four syncs in series, why the commit loops stay two, and what a message syncs and writes |
 | [members-read](members-read.md) | Why members' readers starved: the window, the shorter barrier, and long polls |
 | [cold-code](cold-code.md) | A message's CPU is mostly cold misses: huge pages, skipped turns, and what binds |

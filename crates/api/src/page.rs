@@ -9,6 +9,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
+const HTML: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! asset {
@@ -20,8 +21,8 @@ macro_rules! asset {
 /// A path, a content type and a body.
 type File = (&'static str, &'static str, &'static str);
 
+/// The staff page and the first-run page share these, and differ in what `/` is.
 const FILES: &[File] = &[
-    ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     asset!("style.css", "text/css; charset=utf-8"),
     asset!("icon.svg", "image/svg+xml"),
     asset!("actions.js", SCRIPT),
@@ -39,6 +40,9 @@ const FILES: &[File] = &[
     asset!("notices.js", SCRIPT),
     asset!("picture.js", SCRIPT),
     asset!("plot.js", SCRIPT),
+    asset!("porch.css", "text/css; charset=utf-8"),
+    asset!("porch.html", HTML),
+    asset!("porch.js", SCRIPT),
     asset!("reader.js", SCRIPT),
     asset!("recipients.js", SCRIPT),
     asset!("route.js", SCRIPT),
@@ -48,26 +52,19 @@ const FILES: &[File] = &[
     asset!("words/en.js", SCRIPT),
     asset!("words/es.js", SCRIPT),
     asset!("words/fr.js", SCRIPT),
-];
-
-/// The first-run page borrows the others' styles and scripts.
-const PORCH_FILES: &[File] = &[
-    ("/", "text/html; charset=utf-8", include_str!("page/porch.html")),
-    asset!("porch.css", "text/css; charset=utf-8"),
-    asset!("porch.js", SCRIPT),
     asset!("words/porch.js", SCRIPT),
 ];
 
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    serving(FILES.iter())
+    serving(include_str!("page/index.html"))
 }
 
 pub fn porch_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    serving(FILES.iter().filter(|(path, ..)| *path != "/").chain(PORCH_FILES))
+    serving(include_str!("page/porch.html"))
 }
 
-fn serving<S: Clone + Send + Sync + 'static>(files: impl Iterator<Item = &'static File>) -> Router<S> {
-    files.fold(Router::new(), |router, &(path, content_type, body)| {
+fn serving<S: Clone + Send + Sync + 'static>(front: &'static str) -> Router<S> {
+    [("/", HTML, front)].iter().chain(FILES).fold(Router::new(), |router, &(path, content_type, body)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),
             (header::CONTENT_SECURITY_POLICY, POLICY),

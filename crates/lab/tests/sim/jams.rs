@@ -194,7 +194,7 @@ fn mail_stalls_for_seconds_when_six_operators_go_and_many_offices_are_blocked_fr
     assert_short_waits_without_six_operators(1);
 }
 
-/// Expected to fail: the relays that are left lack a quorum, and their pings for one take the other half.
+/// Expected to fail: offices find their dead links slowly, and their new cards take much of the other half.
 #[test]
 #[should_panic(expected = "it waits")]
 fn mail_stalls_for_seconds_when_six_operators_go_behind_a_forwarder_that_is_half_used() {

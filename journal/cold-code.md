@@ -1,7 +1,7 @@
 # A message's CPU is mostly cold misses
 
 **Decision.** A node's code goes on huge pages, a relay skips its turn while it only forwards, bursts are gathered for longer on long paths, and an idle API sleeps.
-Together they take 15 to 25% off a message. **The targets are missed:** 0.6 of 0.7's CPU, 40 µs for a relay's frame, and five times the mission on one machine.
+Together they take 15 to 25% off a message here, and 15 to 22% [at full size](where-the-time-goes.md). **The targets are missed:** 0.6 of 0.7's CPU, 40 µs for a relay's frame, and five times the mission on one machine.
 
 ## Method
 
@@ -40,7 +40,7 @@ There is no list of symbols to go stale, no linker flag and no private copy, and
 - **Resident memory reads 6 to 11 MB higher:** 35 MB for a relay against 24, 47 for a field office against 40, and 67 for a hub against 61. It is the program's file, held once for the whole machine.
 - All runs had many nodes on each core. A node with a machine to itself may gain less, and that was not measured.
 - **A wrong guess:** that alignment and the advice would do. A file that the linker or `cp` has just written lies in small pages, and stays so. `MADV_COLLAPSE` refuses such a file unless the kernel has `READ_ONLY_THP_FOR_FS`.
-- [An earlier try](cpu.md) found huge pages worse, on an AMD machine. That is still unexplained, so measure again on one.
+- [An earlier try](cpu.md) found huge pages worse, on an AMD machine. That is still unexplained. [At full size on a quiet one](where-the-time-goes.md#the-mission-in-memory) they saved 3 to 9%, and added 13 to 20 MB to resident memory.
 
 ### Skipped turns
 

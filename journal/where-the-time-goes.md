@@ -1,9 +1,159 @@
 # Where the mission's time goes
 
+**The mission's p99 is 1.33 to 1.46 times its limit, and its median 2.1 times. Both are as in 0.7.** Nodes mostly wait for the network, so 15 to 22% less CPU shortens no wait.
+One shared disk still makes p99 up to 20 times the limit, and one machine is full between two and three times the load. What has changed is the hard cases: saturated members, slow disks, long polls and the jam.
+
+## How it was timed
+
+    workloads/where_time_goes.py --seed N --scratch /dev/shm --lab BUILD/splitmesh-lab
+
+The mission, the limit and a node's time are as in [the earlier method](#method). 0.7 is aee0668b with 0.8's shaper copied in. Both have thin LTO, 16 codegen units and the default sharing, and ran in turn, 0.7 first.
+The machines are three virtual AMD EPYCs of 32 cores and 128 GiB, with Linux 6.18 and ext4, that ran nothing else, on hosts with other tenants. Programs ran from the disk. No run of the mission in these tables had a breach or left mail unread.
+
+| machine | 0.8 | what | seeds |
+| --- | --- | --- | --- |
+| first | 97feed7b | slow syncs, long polls, floods | 93001 to 93003 |
+| second | b0747404, with the change of e7a68a06 | the mission in memory, and more load | 93011 to 93013 |
+| third | c0c6ce00 | the mission on disk, the jam, more floods | 93021 to 93023, and 93031 to 93033 for the jam |
+
+**On the first machine 0.8's mission did not run.** Three runs failed to start, and a fourth left 114 messages unread. Offices could not start threads: the thread that counts commits had taken 3,600 nodes past the kernel's default of 32,768.
+Since e7a68a06 the lab's nodes log without a thread, and the machine has 29,500, where 0.7 has 30,000. No smaller run could have shown that. 0.7's three runs there took 37.3 to 38.0 ms a message, at 1.41 to 1.45 times the floor.
+
+**Not run:** a warm mission, the unshaped one, and anything on several machines.
+
+## The mission in memory
+
+22,133, 22,097 and 22,279 messages.
+
+| ms | p50 | p90 | p99 | the last |
+| --- | --- | --- | --- | --- |
+| **send to readable** | 174; 177; 171 | 452; 450; 472 | 1,504; 1,400; 1,669 | 11,775; 5,767; 10,467 |
+| the same in 0.7 | 175; 176; 171 | 454; 451; 474 | 1,506; 1,402; 1,670 | 11,829; 5,771; 10,507 |
+| the limit | 83; 83; 83 | 270; 267; 282 | 1,128; 957; 1,147 | 8,698; 4,121; 7,888 |
+| **over the limit** | 2.1; 2.1; 2.1 | 1.67; 1.69; 1.67 | 1.33; 1.46; 1.46 | 1.35; 1.40; 1.33 |
+| the ideal sender | 97; 97; 97 | 359; 360; 374 | 1,655; 1,316; 1,649 | 11,473; 5,642; 10,395 |
+| phase 1: send to accepted | 2; 3; 2 | 4; 5; 4 | 9; 10; 10 | 20; 16; 17 |
+| phase 2: accepted to readable | 172; 174; 168 | 449; 448; 469 | 1,496; 1,395; 1,666 | 11,761; 5,764; 10,450 |
+
+Both versions beat the ideal sender's p99 on the first seed, so that is an estimate and no strict bound.
+
+| % of the time | computing | waiting for a core | on disk | sending |
+| --- | --- | --- | --- | --- |
+| headquarters | 94; 107; 109 | 39; 47; 46 | 0 | 5.4; 5.3; 5.8 |
+| another office | 0.27; 0.30; 0.37 | 0.16; 0.18; 0.21 | 0 | 2.0; 1.9; 1.9 |
+| a relay | 1.11; 1.03; 1.04 | 1.51; 1.37; 1.49 | 0 | 0.27; 0.26; 0.25 |
+
+The rest is waiting for mail or for a peer.
+
+| means | all messages | the slowest 1% | the 1% furthest over the ideal sender |
+| --- | --- | --- | --- |
+| wait, ms | 261; 252; 265 | 2,852; 2,125; 2,817 | 1,290; 1,085; 1,109 |
+| of that, the floor | 143; 135; 144 | 1,895; 1,478; 1,968 | 543; 405; 417 |
+| the shares' further bytes | 46; 42; 45 | 760; 529; 685 | 103; 55; 54 |
+| KB | 98; 97; 98 | 1,057; 926; 1,054 | 138; 49; 52 |
+| % with an end on a satellite | 2; 2; 3 | 16; 15; 23 | 93; 97; 98 |
+| % that are a pair's first in the run | 39; 39; 39 | 36; 32; 47 | 92; 90; 97 |
+
+**The last were last for the same reasons as before.** The slowest had more work: they are ten times the mean size. The most delayed waited for a peer: they are first messages over a satellite.
+
+| costs | 0.7 | 0.8 | 0.8 without huge pages | target |
+| --- | --- | --- | --- | --- |
+| CPU a message, ms | 41.1; 36.9; 38.9 | 32.0; 31.2; 32.8 | 35.3; 32.2; 34.7 | |
+| over 0.7's | | **0.78; 0.85; 0.84** | 0.86; 0.87; 0.89 | 0.6 |
+| the relays' part, ms | 15.1; 14.4; 15.0 | 12.5; 12.4; 12.8 | 13.8; 12.8; 13.6 | |
+| syncs a message | 23.6; 23.2; 23.8 | **20.5; 20.2; 20.5** | the same | 12 |
+| uplink bytes a byte | 1.68; 1.69; 1.68 | **1.69; 1.69; 1.68** | | 1.65 |
+| the machine is idle, % | 34; 44; 39 | 55; 55; 53 | 47; 53; 50 | |
+| peak resident MB: the median office | 38 | 51 | 38 | |
+| the largest relay | 38; 39; 38 | 58; 59; 58 | 38; 39; 38 | 128 |
+| headquarters | 124; 117; 119 | 130; 127; 135 | 118; 114; 118 | 512 |
+
+**[Huge pages](cold-code.md) work on AMD, and save 9, 3 and 5% by themselves,** where a busy Xeon without link-time optimisation showed 15 to 20. Nodes had 32 to 36 MiB of `FilePmdMapped`.
+The control is the same program run from `tmpfs`, where they had none. It always ran second. The added resident memory is the lab's program, held once for the machine.
+
+## The mission on one disk
+
+All 3,600 folders share one virtual disk, whose idle sync took 0.20 ms, and 0.36 at p99. The floor is 81 or 82 ms at p50, and 992, 1,089 and 1,077 at p99.
+
+| | 0.7 | 0.8 |
+| --- | --- | --- |
+| p50, ms | 2,327; 754; 1,598 | 371; 1,225; 220 |
+| p90 | 15,207; 2,569; 12,815 | 1,359; 14,315; 568 |
+| p99 | 21,614; 6,448; 21,088 | 5,761; 21,613; 1,625 |
+| the last | 24,093; 9,128; 23,811 | 11,979; 25,694; 11,844 |
+| p99 over the floor (aim: 1.5) | 21.8; 5.9; 19.6 | **5.8; 19.9; 1.51** |
+| to `accepted`: p50, ms | 635; 150; 408 | 64; 338; 6 |
+| CPU a message, ms | 49.7; 46.9; 48.3 | 42.8; 47.4; 37.5 |
+| syncs a message | 14.2; 18.9; 15.1 | 15.7; 15.2; 17.2 |
+| KB written a message | 665; 740; 699 | 700; 588; 675 |
+| headquarters is on disk, % | 96; 76; 96 | 92; 100; 46 |
+| its part of the slowest 1%, % | 100; 100; 100 | 98; 100; 12 |
+| the machine is idle, % | 0; 2; 0 | 0; 0; 34 |
+
+**No gain is shown.** 0.8 was better in two pairs and worse in one, and the ranges overlap. In its worst turn the cores waited 56 s for the host, and 2 s in its best. Five runs of six had next to no idle time, so small causes have large effects.
+A slower run merges more commits, so syncs and bytes compare badly here too.
+
+## At two to four times the load
+
+`--load L --links L --seconds 30`, in memory. One run each, of 0.8 alone.
+
+| | twice | three times | four times |
+| --- | --- | --- | --- |
+| messages, all read | 33,338 | 49,873 | 66,911 |
+| the floor: p50; p99, ms | 71; 625 | 66; 432 | 60; 417 |
+| p50; p90, ms | 167; 395 | 8,131; 16,308 | 20,550; 28,142 |
+| p99; the last | 1,101; 7,317 | 20,620; 22,628 | 33,970; 36,096 |
+| p99 over the floor | 1.76 | 48 | 82 |
+| CPU a message, ms | 25.3 | 22.2 | 21.8 |
+| the machine is idle, % | 13 | 1 | 1 |
+| headquarters computes; waits for a core, % | 106; 197 | 58; 462 | 39; 374 |
+
+This is still the machine's limit: three times the load needs 37 cores. **The target of five times on one machine is missed.**
+
+## The hard cases
+
+| | 0.7 | 0.8 | limit or target |
+| --- | --- | --- | --- |
+| **A flood in memory:** notes that three members collect a second | 4,417; 848; 1,125 | 23,319; 15,337; 13,823 | |
+| the same for one machine | 24,573; 23,928; 24,432 | 23,025; 20,353; 20,520 | |
+| members over one machine | 0.18; 0.04; 0.05 | 1.01; **0.75; 0.67** | 1.0 |
+| members' CPU a note, µs | 2,372; 12,275; 9,210 | 357; 526; 595 | |
+| **A flood on one disk:** three members | 13,107; 13,749; 11,309 | 20,879; 22,025; 23,010 | |
+| one machine | 24,594; 21,362; 22,731 | 24,533; 21,691; 23,754 | |
+| members over one machine | 0.53; 0.64; 0.50 | **0.85**; 1.02; **0.97** | 1.0 |
+| **Syncs of 50 ms:** a lone note is accepted, ms | 152 | 102 | 100: two syncs |
+| it is readable | 457; 506; 457 | 205; 206; 206 | 200: four syncs |
+| one sender's notes a second | 1,844; 1,487; 1,601 | 3,735; 3,685; 3,787 | 3,000 |
+| **2,000 idle long polls:** a hub's CPU for a note, over that alone. Lists | 5.2; 5.6; 6.0 | 0.97; 1.01; 1.02 | 1.5 |
+| claims | 10.7; 9.0; 9.9 | 0.99; 0.91; 1.04 | 1.5 |
+| **A forwarder at 80%:** longest wait after a silent operator, s | 24; 14; 22 | 0.9; 1.5; 1.9 | 10 |
+| after half speed for 3 s | 37 unread; 14 unread; 17 | 8.2; 8.3; 7.4 | 10 |
+| the median of the last 10 s, over both faults | 3.4 to 5.1 | 0.14 to 0.15 | |
+
+    bench/beside-nats/beside_nats.py --splitmesh BUILD/splitmesh --case flood [--no-nats] [--scratch /dev/shm]
+    bench/scripts/time_slow_disk.py --binary BUILD/splitmesh
+    bench/long_polls.py --splitmesh BUILD/splitmesh
+    workloads/jam.py --seed N --fault operator --lab BUILD/splitmesh-lab     # and --fault dip
+
+The floods' trials were called one by one, to give them new seeds. 0.8's third of each kind is from the third machine, with no 0.7 beside it. Slow syncs and long polls ran side by side on 16 cores each, and a version's six jams on 5 each.
+
+- **One machine in memory may have lost something:** 6 and 15% in the two pairs, and the third run is as low. On disk it has not. That was not traced.
+- **NATS JetStream wins the flood.** With three replicas that sync every write to the same disk, 2.15.1 collected 23,071 and 30,957 a second. The members, just before, collected 17,906 and 19,464: **0.78 and 0.63 times, where the target is 10.**
+  With its default syncing it collected 39,885 in one run, which is all that was offered. Two more of its trials failed, one in the load generator and one as its cluster formed, and a third was not reached. NATS splits nothing into shares.
+
+## What stands in the way
+
+1. **The median** is the only mark beyond twice the limit. It did not move when CPU fell by a fifth, so it is round trips and detours.
+2. **Syncs on a shared disk.** A message still takes 20, and headquarters waits for them. [They overlap now, but are hardly fewer](syncs-off-the-path.md).
+3. **CPU, for more load on one machine.** Five times the mission leaves 11.5 ms a message, and a full machine takes 22. [Only fewer frames reach that](cold-code.md#what-binds).
+4. **Not p99,** which is within 7% of the ideal sender's or below it. Only fewer bytes shorten it.
+
+## Earlier: 4265d197 and 06ab0fcd
+
 **The mission's p99 is 1.40 to 1.45 times its limit, and its median 2.1 to 2.3 times.** With folders in memory, nodes mostly wait for the network: an office computes for 0.4% of the time.
 The slowest messages are large files on thin uplinks. One shared disk makes p99 4 to 16 times longer, and one machine is full at about twice the load. Headquarters' mail suffers first in both.
 
-## Method
+### Method
 
     workloads/where_time_goes.py --seed N --scratch /dev/shm --lab BUILD/splitmesh-lab
 
@@ -24,7 +174,7 @@ No secret sharing can reach that. The **ideal sender** is the floor with each me
 **A node's time** is sampled for headquarters and one node in 30. Computing and waiting for a core are the kernel's `schedstat`, summed over threads, so 100% is one core. On disk is the share of looks that found any thread in uninterruptible sleep.
 Sending is the bytes of the whole run over the uplink's rate, for all nodes. These overlap, and the rest is idle: waiting for mail or for a peer.
 
-## The table
+### The table
 
 06ab0fcd in memory, with seeds 92011 to 92013. All of 22,270, 22,343 and 22,044 messages were read.
 
@@ -46,7 +196,7 @@ Sending is the bytes of the whole run over the uplink's rate, for all nodes. The
 The machine was 41, 32 and 38% idle. All nodes together took 37.2, 41.4 and 38.3 ms of CPU and 23.6, 23.3 and 23.5 syncs for a message, and offices sent 1.69, 1.68 and 1.70 bytes a byte.
 The longest stalls were 3.2, 4.2 and 2.8 s. Over the whole run, p99 to `accepted` was 16, 16 and 28 ms.
 
-### Why the last were last
+#### Why the last were last
 
 | means | all messages | the slowest 1% | the 1% furthest over the ideal sender |
 | --- | --- | --- | --- |
@@ -63,7 +213,7 @@ The longest stalls were 3.2, 4.2 and 2.8 s. Over the whole run, p99 to `accepted
 - **The most delayed waited for a peer.** They are small first messages over a satellite, whose round trip is at least 600 ms. So they seem to lose one round trip, which is inferred and not traced.
 - The mean message loses about 80 ms beyond its bytes. Acceptance is 3 to 5 of them. The rest was not split into the detour through relays, first contacts and computing. [Simulated runs](figures-field.md#the-median) point to the detour: local mail goes abroad and back.
 
-## 0.7 beside 0.8, in memory and on one disk
+### 0.7 beside 0.8, in memory and on one disk
 
 This asks what [the redo log](one-log.md) and the other fixes cost. The first machine, with seeds 92001 to 92003. Every run read all of its 22,390, 22,201 or 22,174 messages.
 The disk is one virtual ext4 disk under all 3,600 nodes. When idle, an overwrite of 4 KiB and its `fdatasync` took 0.13 to 0.19 ms, and 0.23 to 0.34 at p99. The floors are 82, 83 and 82 ms at p50, and 1,094, 1,006 and 1,273 at p99.
@@ -97,7 +247,7 @@ The disk is one virtual ext4 disk under all 3,600 nodes. When idle, an overwrite
 On disk, 97 to 100% of the slowest hundredth is headquarters' mail, of about the mean size. It has over a quarter of the messages, and its syncs queue with those of 3,599 other nodes. Real offices share no disk, so this is a worst case.
 [Earlier builds of 0.6](results-0.6.md) had 4.2 to 9.7 times the floor, on another machine. They were not run in turn with these.
 
-## More load
+### More load
 
 `--load L --links L --seconds 30`, in memory, on the second machine. One run each. An unread message was still queued or under way at the end, and counts as infinitely late.
 
@@ -122,7 +272,7 @@ On disk, 97 to 100% of the slowest hundredth is headquarters' mail, of about the
 **This finds the machine's limit, and not the network's.** At the CPU measured, twice the load needs 29 of its 32 cores, and three times 42. Beyond that the kernel shares the cores among all threads, and headquarters gets a third of one where it needs more than one.
 The lab's clients were late too, so those waits say little. 0.7's worse run is no gain of 0.8's: the cores waited 69 s for the host in its turn, and 20 s in 0.8's longer one.
 
-## A saturated hub
+### A saturated hub
 
 [The same call as for 0.7](costs-of-0.7.md#a-saturated-hub), on the second machine with its seeds, and once more with all folders on its disk. Notes are checked for bytes and order, and not for secrecy.
 
@@ -141,7 +291,7 @@ The lab's clients were late too, so those waits say little. 0.7's worse run is n
 - **A wrong guess: that memory flatters members.** In both versions they read three to eleven times more on a disk. In memory they use as many cores or more for far fewer notes, so the work is wasted and not waited for.
   The "6% of one machine" that 0.7 reported holds only there. Slower syncs may hold the senders back, or make larger batches. It was not traced, and a faster disk might collapse in the same way.
 
-## What to speed up first
+### What to speed up first
 
 1. **Members under overload.** Find what takes 6 to 9 ms a note in memory and 0.6 on a disk, and then what 0.8 lost on a disk. It is the largest gap that the shared machine does not explain.
 2. **Detours and round trips, for the median.** It is the only mark beyond twice the limit, and nodes are idle, so less computing gains little. Split the 80 ms first. Two messages in five are first contacts in so short a run, so an hour's run should come before any change.

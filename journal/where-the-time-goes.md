@@ -19,7 +19,7 @@ The machines are three virtual AMD EPYCs of 32 cores and 128 GiB, with Linux 6.1
 **On the first machine 0.8's mission did not run.** Three runs failed to start, and a fourth left 114 messages unread. Offices could not start threads: the thread that counts commits had taken 3,600 nodes past the kernel's default of 32,768.
 Since e7a68a06 the lab's nodes log without a thread, and the machine has 29,500, where 0.7 has 30,000. No smaller run could have shown that. 0.7's three runs there took 37.3 to 38.0 ms a message, at 1.41 to 1.45 times the floor.
 
-**Not run:** a warm mission, the unshaped one, and anything on several machines.
+**Not run:** the unshaped mission, and anything on several machines.
 
 ## The mission in memory
 
@@ -70,6 +70,11 @@ The rest is waiting for mail or for a peer.
 
 **[Huge pages](cold-code.md) work on AMD, and save 9, 3 and 5% by themselves,** where a busy Xeon without link-time optimisation showed 15 to 20. Nodes had 32 to 36 MiB of `FilePmdMapped`.
 The control is the same program run from `tmpfs`, where they had none. It always ran second. The added resident memory is the lab's program, held once for the machine.
+
+### Warm
+
+One run of c0c6ce00 with `--warm`, on a fourth machine, with seed 93013. One message in ten was a first contact, and not four. All was read, with no breach.
+p50, p90, p99 and the last were 150, 439, 1,550 and 9,417 ms, where the same seed cold had 171, 472, 1,669 and 10,467. That is **1.81 times the floor at p50 and 1.35 at p99, and the targets are 1.65 and 1.22.** 0.7 was not run warm.
 
 ## The mission on one disk
 

@@ -34,6 +34,7 @@ Six changes were built side by side in about an hour, and each then went to an i
 
 ## Not shown
 
+- One machine's flood of notes in memory fell by 6 to 15%, which was not traced. The count's thread and its mirrored slot are the first suspects.
 - The sweep of failing calls has still not run to its end. That of blocks passed whole only at a plain office.
 - No record of clients was checked against the promises after these changes, beyond CI's four outside checks.
 - Builders timed their changes on a machine with a load of 100 to 300, and most had no release build of the starting point. Only the figures of quiet machines should be quoted.

@@ -13,3 +13,7 @@
 **Test.** `tests/bugs/page/unseen_failure_goes_with_history.py`.
 
 **Cost.** Each sweep reads the rows of all sent copies, which was not timed. A failure that the history forgets before any sweep has seen it would still be missed.
+
+**The script then failed once in CI.** The pause between sweeps was counted in ticks, and the history ages by the monotonic clock. The script moves that clock ten days at a tick, so 90 days held less than one pause.
+It had passed because each jump made the office learn the time anew, which brings on a sweep. On a busy machine that came too late. The first guess, that the ticks alone fell short, was wrong: with 2 in place of 5 it still passed.
+With the relays paused as well, it failed 3 of 3. The pause now ends by the history's clock, and the script keeps both changes. What is left needs a process that is frozen for the history's whole span, within an hour of the failure.

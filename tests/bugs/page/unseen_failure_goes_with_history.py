@@ -1,6 +1,8 @@
-"""A letter is delivered, a sweep sees that, and then it is turned down. Its office runs for 100 days. The copy
-must stay until its warning is dismissed. --control: it is turned down before any sweep.
+"""A letter is delivered, a sweep sees that, and then it is turned down. Its office runs for 100 days with no relay.
+The copy must stay until its warning is dismissed. --control: it is turned down before any sweep.
 """
+
+from signal import SIGCONT, SIGSTOP
 
 from rig.mail import draft, send_draft
 from rig.page_timers import serve, serve_until
@@ -22,10 +24,15 @@ def test():
     hq.json("POST", "/v1/collect", {"ids": [message], "rejected": "wrong office"})
     until(lambda: laptop.get("/v1/mail?folder=sent")["failed"] == 1, 60, "no warning")
 
+    # News of the time would bring on a sweep.
+    for relay in net.relays:
+        relay.signal(SIGSTOP)
     for days in range(10, 101, 10):
         net.run_on(laptop, 10 * DAY)
-        serve(net, laptop, 5)
+        serve(net, laptop, 2)
         need(days > 80 or laptop.get(f"/v1/mail/{id}").get("failed"), f"the warning is gone after {days} days")
+    for relay in net.relays:
+        relay.signal(SIGCONT)
     need(serve_until(net, laptop, lambda: not laptop.message(message)), "the history still has it")
     serve(net, laptop, 70)
     if serve_until(net, laptop, lambda: laptop.call("GET", f"/v1/mail/{id}")[0] == 404):

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_node::runtime::Handle;
 use splitmesh_store::DocumentEdit;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// After a start nothing is erased for this long, so that an Undo or a receipt that has waited comes first.
 const GRACE: Duration = Duration::from_mins(5);
@@ -30,7 +30,9 @@ pub struct Countdowns {
     network_time: Option<Duration>,
     /// By `served`, as is `next_round`.
     first_asked: BTreeMap<String, Duration>,
-    next_round: Duration,
+    next_round: Option<Duration>,
+    /// By the clock that ages the history, so that a round sees each late failure before that is forgotten.
+    last_round: Option<Instant>,
     asked: BTreeSet<String>,
     new_starts: Vec<DocumentEdit>,
 }
@@ -49,16 +51,18 @@ impl Countdowns {
     }
 
     pub fn ask_for_round(&mut self) {
-        self.next_round = self.served;
+        self.next_round = Some(self.served);
     }
 
     /// Begins a round, if one is due.
     pub fn begin_round(&mut self, network_time: Option<Duration>) -> bool {
         let has_learnt_time =
             std::mem::replace(&mut self.network_time, network_time).is_none() && network_time.is_some();
-        let is_due = self.served >= self.next_round || has_learnt_time;
+        let has_paused = self.last_round.is_none_or(|last| last.elapsed() >= LONGEST_PAUSE);
+        let is_due = has_paused || has_learnt_time || self.next_round.is_some_and(|next| self.served >= next);
         if is_due {
-            (self.next_round, self.asked, self.new_starts) = (self.served + LONGEST_PAUSE, BTreeSet::new(), Vec::new());
+            (self.last_round, self.next_round) = (Some(Instant::now()), None);
+            (self.asked, self.new_starts) = (BTreeSet::new(), Vec::new());
         }
         is_due
     }
@@ -79,7 +83,8 @@ impl Countdowns {
         self.asked.insert(name);
         let left = period.saturating_sub(passed).max(GRACE.saturating_sub(watched));
         if !left.is_zero() {
-            self.next_round = self.next_round.min(self.served + left);
+            let end = self.served + left;
+            self.next_round = Some(self.next_round.map_or(end, |next| next.min(end)));
         }
         Ok(left.is_zero())
     }

@@ -3,6 +3,7 @@
 use crate::output::{count, plain};
 use indicatif::{HumanBytes, HumanDuration};
 use splitmesh_api::{BulletinReport, DEFAULT_CHANNEL, ExposureView, Message, Priority, RemoteMessage, State, Waiting};
+use splitmesh_flow::SharingKind;
 use splitmesh_node::traffic::TrafficStatus;
 use std::time::Duration;
 
@@ -81,6 +82,9 @@ pub fn picture(exposure: &ExposureView) -> String {
     for (name, shares) in rows {
         let bar = "#".repeat((usize::from(shares) * BAR_WIDTH).div_ceil(usize::from(z).max(1)));
         picture += &format!("\n  {name:width$} {bar:.<BAR_WIDTH$}| {shares:>2} of {z}");
+    }
+    if exposure.kind == Some(SharingKind::Short) {
+        picture += "\nIt went in short shares, so that holds only while nobody can break AES-256.";
     }
     if let sharings @ 2.. = exposure.sharings.iter().map(|alike| alike.count).sum::<u32>() {
         picture += &format!("\nIt has {sharings} sharings, each with its own key and cap.");

@@ -481,6 +481,7 @@ def main() -> None:
     parser.add_argument("--once", action="store_true", help="play an overload case at its --rate alone")
     parser.add_argument("--unknown-rates", action="store_true", help="leave the links' rates out of the settings")
     parser.add_argument("--key-ahead", choices=["true", "false"], help="in place of the product's default")
+    parser.add_argument("--sharing", choices=["full", "short"], help="the root's choice, which is full by default")
     args, overrides = parser.parse_known_args()
     if not args.played and not args.lab.is_file():
         parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
@@ -491,6 +492,8 @@ def main() -> None:
         options += " --unknown-rates"
     if args.key_ahead:
         options += f" --key-ahead {args.key_ahead}"
+    if args.sharing:
+        options += f" --sharing {args.sharing}"
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
     arguments = variant.split() + overrides + ["--warm"] * args.warm, options.split()
     bench = Bench(

@@ -3,7 +3,7 @@
 
 use arbitrary::Unstructured;
 use splitmesh_fuzz::rig::{draw::Draw, driver::Seeded};
-use splitmesh_sharing::{Envelope, Key, Shape, join, payload_len, split};
+use splitmesh_sharing::{Envelope, Key, Shape, SharingKind, join, payload_len, split};
 
 fn damage(draw: &mut Draw, shape: &mut Shape, shares: &mut Vec<(u16, Vec<u8>)>) {
     let at = usize::from(draw.any::<u16>()) % shares.len();
@@ -31,7 +31,8 @@ libfuzzer_sys::fuzz_target!(|script: &[u8]| {
     let body = draw.bytes().repeat(draw.below(64).into());
     let scale = draw.pick(&[1, 1, 1, 3]);
     let [z, k, spare] = [1, 1, 0].map(|least| least + scale * u16::from(draw.any::<u8>()) / 2);
-    let Ok(mut shape) = Shape::new(z + k + spare, z, k, payload_len(&envelope, body.len())) else { return };
+    let kind = draw.pick(&[SharingKind::Full, SharingKind::Short]);
+    let Ok(mut shape) = Shape::of_kind(kind, [z + k + spare, z, k], payload_len(&envelope, body.len())) else { return };
     let mut entropy = Seeded(fastrand::Rng::with_seed(draw.any::<u16>().into()));
     let all = split(&shape, &Key::draw(&shape, &mut entropy).unwrap(), &envelope, &body).unwrap();
     let mut shares: Vec<(u16, Vec<u8>)> = (0..shape.n).map(|index| (index, all.get(index).to_vec())).collect();

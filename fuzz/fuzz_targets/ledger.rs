@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let policy = Policy { spies: u16::from(choice & 1), jammers: u16::from(choice >> 1 & 1) };
     let owners = 1 + u16::from(choice >> 2) % OPERATORS;
     let operator = |id| (OperatorId(id), Operator { owner: OperatorId(id % owners), slots: SLOTS });
-    let rules = Rules { policy, operators: (0..OPERATORS).map(operator).collect() };
+    let rules = Rules { policy, operators: (0..OPERATORS).map(operator).collect(), ..Rules::default() };
     let Ok(checked) = ledger.check(&rules) else { return };
     let permit = checked.written_as(0).synced(0).unwrap();
     let ledger = permit.ledger();

@@ -4,7 +4,7 @@ use super::draft::Draft;
 use super::rotation::TheftArgs;
 use super::{Report, operator_named, review, root};
 use anyhow::{Result, ensure};
-use splitmesh_flow::Policy;
+use splitmesh_flow::{Policy, SharingKind};
 use splitmesh_roster::names::Twins;
 use splitmesh_roster::{Charter, OperatorEntry, PublicKey, Roots, Signer};
 use std::path::{Path, PathBuf};
@@ -108,17 +108,28 @@ pub enum Edit {
         #[command(flatten)]
         theft: TheftArgs,
     },
-    /// Draft how many relays may collude with one whole operator. A new network has 20 spies and 6 jammers
+    /// Draft how many relays may collude with one whole operator, and how mail is shared. A new network has 20 spies,
+    /// 6 jammers and full shares
     SetPolicy {
         #[command(flatten)]
         target: Target,
-        /// Relays that pool what they see
-        #[arg(long)]
-        spies: u16,
-        /// Relays that also drop, alter and forge
-        #[arg(long)]
-        jammers: u16,
+        #[command(flatten)]
+        change: PolicyChange,
     },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct PolicyChange {
+    /// Relays that pool what they see
+    #[arg(long)]
+    spies: Option<u16>,
+    /// Relays that also drop, alter and forge
+    #[arg(long)]
+    jammers: Option<u16>,
+    /// Short shares take fewer bytes and less time, but their secrecy rests on a cipher too
+    #[arg(long, value_name = "full|short")]
+    sharing: Option<SharingKind>,
 }
 
 #[derive(clap::Args)]
@@ -140,6 +151,7 @@ pub fn run(command: Command) -> Result<Report> {
         Command::Create { file, name, roots, delegate } => {
             ensure!(!file.exists(), "{} already exists, and is not overwritten", file.display());
             let charter = Charter::first(name, roots.into(), Policy::default(), delegate);
+            ensure!(charter.sharing() == SharingKind::Full, "only `set-policy` may give a name that ending");
             keep(&Draft::first(charter), &file)
         }
         Command::Edit(edit) => edit.run(),
@@ -183,8 +195,10 @@ impl Edit {
             Self::RotateDelegate { target, key, theft } => {
                 target.redraft(|draft| theft.rotate(draft, Signer::Delegate, key))
             }
-            Self::SetPolicy { target, spies, jammers } => target.edit(|charter| {
-                charter.policy = Policy { spies, jammers };
+            Self::SetPolicy { target, change: PolicyChange { spies, jammers, sharing } } => target.edit(|charter| {
+                let was = charter.policy;
+                charter.policy = Policy { spies: spies.unwrap_or(was.spies), jammers: jammers.unwrap_or(was.jammers) };
+                sharing.into_iter().for_each(|kind| charter.set_sharing(kind));
                 Ok(())
             }),
         }

@@ -4,6 +4,7 @@ use super::draft::Draft;
 use super::{Report, differences, impact};
 use crate::output::count;
 use serde_json::json;
+use splitmesh_flow::SharingKind;
 use splitmesh_roster::{Charter, OperatorEntry, Roster, Signer};
 
 pub fn review(draft: &Draft) -> Report {
@@ -14,7 +15,7 @@ pub fn review(draft: &Draft) -> Report {
         draft.base.as_ref().zip(draft.preview().ok().flatten()).map(|(base, next)| impact::assess(base, &next));
 
     let caveat = if draft.base.is_none() { ", if signed as it stands" } else { "" };
-    let mut lines = vec![format!("Charter {} of {} (network id {network}{caveat}):", charter.version, charter.name)];
+    let mut lines = vec![format!("Charter {} of {} (network id {network}{caveat}):", charter.version, charter.name())];
     lines.extend(changes.iter().map(|change| format!("  {change}")));
     lines.extend(changes.is_empty().then(|| "  nothing is drafted yet".into()));
     lines.extend(impact.iter().flat_map(impact::Impact::lines));
@@ -32,8 +33,8 @@ pub fn review(draft: &Draft) -> Report {
 pub fn changes(draft: &Draft) -> Vec<String> {
     let (now, was) = (&draft.proposal.charter, draft.previous());
     let mut changes = Vec::new();
-    if was.is_none_or(|was| was.name != now.name) {
-        changes.push(format!("the network is named {}", now.name));
+    if was.is_none_or(|was| was.name() != now.name()) {
+        changes.push(format!("the network is named {}", now.name()));
     }
     if was.is_none_or(|was| was.roots != now.roots) {
         changes.push(format!("each later charter needs {} of these roots:", now.roots.quorum));
@@ -44,6 +45,14 @@ pub fn changes(draft: &Draft) -> Vec<String> {
         let is_weaker = was.is_some_and(|was| spies < was.policy.spies || jammers < was.policy.jammers);
         let warning = if is_weaker { " (WEAKER than now)" } else { "" };
         changes.push(format!("the policy withstands one operator, {spies} spies and {jammers} jammers{warning}"));
+    }
+    if was.map(Charter::sharing).unwrap_or_default() != now.sharing() {
+        changes.push(String::from(match now.sharing() {
+            SharingKind::Short => {
+                "mail goes in short shares, whose secrecy rests on AES-256 too (WEAKER than full shares)"
+            }
+            SharingKind::Full => "mail goes in full shares, whose secrecy rests on no cipher",
+        }));
     }
     if was.is_none_or(|was| was.delegate != now.delegate) {
         changes.push(format!("the delegate's key is {}", now.delegate.key));

@@ -126,7 +126,7 @@ fn take(folder: &Folder, offered: &Roster, enclosed: &[Update], removed_are_stop
         folder.roster_file()?.save(&roster)?;
     }
     refuse_retired_keys_voidings(&before, offered, &roster)?;
-    let (network, name, role) = (roster.network().to_string(), &roster.charter().name, role(&roster, key));
+    let (network, name, role) = (roster.network().to_string(), roster.charter().name(), role(&roster, key));
     let outcome = match (is_first, is_running) {
         (true, _) => format!("Joined network {name}, id {network}."),
         _ if is_old => "That roster is older than this folder's, which never goes backward: nothing changed.".into(),
@@ -203,7 +203,7 @@ fn show(roster: &Roster, all: bool) -> Report {
     let charter = roster.charter();
     let revoked = roster.offices().filter(|(_, office)| office.revoked).count();
     let mut lines = vec![
-        format!("network   {}, id {}", charter.name, roster.network()),
+        format!("network   {}, id {}", charter.name(), roster.network()),
         format!(
             "charter   version {}; the next needs {} of {}",
             charter.version,
@@ -211,6 +211,7 @@ fn show(roster: &Roster, all: bool) -> Report {
             root_count(roster)
         ),
         format!("policy    one operator, {} spies and {} jammers", charter.policy.spies, charter.policy.jammers),
+        format!("sharing   {}", charter.sharing()),
         format!("offices   {} enrolled, {revoked} revoked", roster.offices().count() - revoked),
     ];
     for (id, operator) in charter.operators() {
@@ -296,11 +297,12 @@ fn to_json(roster: &Roster, warnings: &[String]) -> Value {
     });
     json!({
         "network": roster.network().to_string(),
-        "name": charter.name,
+        "name": charter.name(),
         "charter": charter.version,
         "roots": charter.roots.keys.iter().map(PublicKey::to_string).collect::<Vec<_>>(),
         "quorum": charter.roots.quorum,
         "policy": charter.policy,
+        "sharing": charter.sharing(),
         "delegate": charter.delegate.key.to_string(),
         "operators": operators.collect::<Value>(),
         "relays": relays.collect::<Value>(),

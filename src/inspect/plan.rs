@@ -8,7 +8,7 @@ use crate::output::{self, say};
 use anyhow::{Context, Result};
 use fleet::Fleet;
 use serde::Serialize;
-use splitmesh_flow::{End, Ledger, NoPlan, Planner, Request, Rules, wire_bytes};
+use splitmesh_flow::{End, Ledger, NoPlan, Planner, Request, Rules, SharingKind, wire_bytes};
 use splitmesh_sharing::{Envelope, MAX_BODY, Shape, payload_len};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -28,6 +28,9 @@ pub struct Args {
     /// How many relays both offices link to, spread over the operators [default: all]
     #[arg(long, value_name = "L", value_parser = clap::value_parser!(u32).range(1..))]
     links: Option<u32>,
+    /// The kind of shares that the network's root has chosen
+    #[arg(long, value_name = "full|short", default_value_t)]
+    sharing: SharingKind,
     /// Print each share's lane, as JSON
     #[arg(long)]
     json: bool,
@@ -35,6 +38,7 @@ pub struct Args {
 
 #[derive(Serialize)]
 struct Plan<'a> {
+    kind: SharingKind,
     z: u16,
     k: u16,
     shares: Vec<Share<'a>>,
@@ -48,18 +52,19 @@ struct Share<'a> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let fleet = Fleet::read(&args.relays)?;
+    let mut fleet = Fleet::read(&args.relays)?;
+    fleet.rules.sharing = args.sharing;
     let payload_len = payload_len(&Envelope::default(), args.bytes as usize);
     let links = fleet.links(args.links.map_or(usize::MAX, |links| links as usize));
-    let ledger = match plan(&fleet.rules, &links, payload_len) {
-        Ok(ledger) => ledger,
+    let (ledger, shape) = match plan(&fleet.rules, &links, payload_len) {
+        Ok(plan) => plan,
         Err(no_plan) => return refuse(&what_is_missing(&fleet, links.len(), &no_plan, payload_len), args.json),
     };
     let checked = ledger.check(&fleet.rules).context("the planner is at fault: please report this")?;
     if args.json {
-        output::json(&by_share(&fleet, checked.ledger()))?;
+        output::json(&by_share(&fleet, checked.ledger(), shape.kind()))?;
     } else {
-        say!("{}", table::render(&fleet, &links, checked.ledger(), args.bytes as usize, payload_len)?);
+        say!("{}", table::render(&fleet, &links, checked.ledger(), &shape, args.bytes as usize));
     }
     if let Some(cost) = small_message_cost(&fleet.rules, &links).ok().and_then(costly_warning) {
         remark!("splitmesh: warning: {cost}. Add relays at the smaller operators, or raise --links.");
@@ -70,8 +75,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// The bytes that a 4 KB message puts on its sender's uplink.
 pub fn small_message_cost(rules: &Rules, links: &[End]) -> Result<usize, NoPlan> {
     let payload_len = payload_len(&Envelope::default(), SMALL_MESSAGE);
-    let ledger = plan(rules, links, payload_len)?;
-    let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len).expect("every plan has a shape");
+    let (ledger, shape) = plan(rules, links, payload_len)?;
     Ok(usize::from(ledger.first_wave()) * wire_bytes(shape.share_len as usize))
 }
 
@@ -80,9 +84,15 @@ pub fn costly_warning(cost: usize) -> Option<String> {
         .then(|| format!("so few relays make a message of 4 KB cost {} KB on each office's link", cost / 1000))
 }
 
-fn plan(rules: &Rules, links: &[End], payload_len: usize) -> Result<Ledger, NoPlan> {
+fn plan(rules: &Rules, links: &[End], payload_len: usize) -> Result<(Ledger, Shape), NoPlan> {
     let request = Request { rules, sender: links, recipient: links, payload_len, kbit_s: None, seed: 0 };
-    Planner::default().plan(&request)
+    let mut planner = Planner::default();
+    let (kind, ledger) = match (rules.sharing == SharingKind::Short).then(|| planner.plan_short(&request, 0.0, 1)) {
+        Some(Some(ledger)) => (SharingKind::Short, ledger),
+        _ => (SharingKind::Full, planner.plan(&request)?),
+    };
+    let shape = Shape::of_kind(kind, [ledger.n(), ledger.z(), ledger.k()], payload_len);
+    Ok((ledger, shape.expect("every plan has a shape")))
 }
 
 /// More relays would not help if it is the links that are too few, and the other way round.
@@ -107,11 +117,11 @@ fn refuse(why: &str, json: bool) -> Result<ExitCode> {
     Ok(exit::NO_SAFE_PLAN.into())
 }
 
-fn by_share<'a>(fleet: &'a Fleet, ledger: &Ledger) -> Plan<'a> {
+fn by_share<'a>(fleet: &'a Fleet, ledger: &Ledger, kind: SharingKind) -> Plan<'a> {
     let share = |index| Share {
         index,
         lane: ledger.lane(index).slots().map(|slot| fleet.relay_name(slot)).collect(),
         reserve: index >= ledger.first_wave(),
     };
-    Plan { z: ledger.z(), k: ledger.k(), shares: (0..ledger.n()).map(share).collect() }
+    Plan { kind, z: ledger.z(), k: ledger.k(), shares: (0..ledger.n()).map(share).collect() }
 }

@@ -7,6 +7,7 @@ use crate::output::{self, say};
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use splitmesh_api::Message;
+use splitmesh_flow::SharingKind;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,7 @@ pub fn run() -> Result<ExitCode> {
     let size @ Size { offices, relays, operators, .. } = Size::default();
     say!("1. Starting {offices} offices and {relays} relays of {operators} operators, each a process of its own.");
     let started = Instant::now();
-    let mut network = Network::start(Layout::open(dir.path(), size)?, interrupt.clone())?;
+    let mut network = Network::start(Layout::open(dir.path(), size, SharingKind::Full)?, interrupt.clone())?;
     say!("   ready in {:.1} s", started.elapsed().as_secs_f64());
     let open = |name: &String| Ok((name.clone(), Client::open(&network.layout.folder(name))?));
     let demo = Demo { offices: network.layout.offices.iter().map(open).collect::<Result<_>>()?, interrupt };

@@ -5,7 +5,7 @@ use crate::output;
 use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::{OperatorId, SharingKind, Slot};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
 use splitmesh_roster::founding::{Blueprint, Founded, Keys, OfficeSpec, OperatorSpec, RelaySpec};
@@ -73,8 +73,8 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Opens the network in `dir`, or creates one of `size` there.
-    pub fn open(dir: &Path, size: Size) -> Result<Self> {
+    /// Opens the network in `dir`, or creates one of `size` and `sharing` there.
+    pub fn open(dir: &Path, size: Size, sharing: SharingKind) -> Result<Self> {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
         let lock = File::open(&dir)?;
@@ -83,7 +83,7 @@ impl Layout {
             locked => locked?,
         }
         let (Manifest { size, members, .. }, ports) =
-            if dir.join(MANIFEST).exists() { reopen(&dir)? } else { create(&dir, size)? };
+            if dir.join(MANIFEST).exists() { reopen(&dir)? } else { create(&dir, size, sharing)? };
         fs::create_dir_all(dir.join("logs"))?;
         let relay = |n| {
             let settings: RelaySettings = Folder::at(dir.join(relay_name(n))).settings()?;
@@ -123,7 +123,7 @@ fn reopen(dir: &Path) -> Result<(Manifest, Claim)> {
     Claim::again(&manifest.port_blocks).map(|claim| (manifest, claim))
 }
 
-fn create(dir: &Path, size: Size) -> Result<(Manifest, Claim)> {
+fn create(dir: &Path, size: Size, sharing: SharingKind) -> Result<(Manifest, Claim)> {
     for name in ["keys", "roster"] {
         let found = dir.join(name);
         ensure!(!found.exists(), "{} is in the way, perhaps from a cut-off start; use another folder", found.display());
@@ -137,7 +137,7 @@ fn create(dir: &Path, size: Size) -> Result<(Manifest, Claim)> {
         _ => Member { name: format!("{}-member-{}", office_name(0), place + 1), address: pair[0], api: pair[1] },
     };
     let members = for_members.chunks(2).enumerate().map(member).collect();
-    let mut network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
+    let mut network = Founded::new(&Blueprint { sharing, ..blueprint(size, listeners) }, Keys::Fresh)?;
     // A new member waits until more relays than there are jammers have heard of it.
     let least = usize::from(network.roster.rules().policy.jammers) + 1;
     ensure!(

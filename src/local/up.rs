@@ -3,10 +3,11 @@
 use super::{Interrupt, Interrupted, Layout, Network, Size};
 use crate::client::{Client, local_url};
 use crate::output::{self, count};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::value_parser;
 use serde_json::{Value, json};
 use splitmesh_api::Status;
+use splitmesh_flow::SharingKind;
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::OfficeSettings;
 use std::io::Write;
@@ -31,6 +32,9 @@ pub struct Args {
     /// How many members office-1 has in a new network [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=12))]
     members: Option<u16>,
+    /// How a new network shares mail. Short shares are faster, but rest on a cipher too [default: full]
+    #[arg(long, value_name = "full|short")]
+    sharing: Option<SharingKind>,
 }
 
 impl Args {
@@ -46,7 +50,12 @@ impl Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
-    let layout = Layout::open(&args.dir, args.size_over(Size::default()))?;
+    let layout = Layout::open(&args.dir, args.size_over(Size::default()), args.sharing.unwrap_or_default())?;
+    if let Some((asked, office)) = args.sharing.zip(layout.offices.first()) {
+        let has = Folder::at(layout.folder(office)).roster()?.rules().sharing;
+        let dir = args.dir.display();
+        ensure!(has == asked, "the network in {dir} has {has} shares: change that with `network set-policy`");
+    }
     if args.size_over(layout.size) != layout.size {
         tell(&format!("{} holds a network already, which keeps its size.", args.dir.display()));
     }

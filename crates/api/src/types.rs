@@ -7,8 +7,8 @@ pub use fleet::*;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
-use splitmesh_sharing::Shape;
 pub use splitmesh_sharing::{Meta, Priority};
+use splitmesh_sharing::{Shape, SharingKind};
 use std::collections::BTreeMap;
 
 /// The channel of a message that names none.
@@ -113,6 +113,9 @@ impl Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExposureView {
+    /// Short if any of its sharings is. `None` if their ledgers were not read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<SharingKind>,
     pub z: u16,
     pub k: u16,
     pub worst_coalition: u16,
@@ -132,6 +135,8 @@ fn is_zero(count: &u32) -> bool {
 /// So many of a message's sharings have these figures.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SharingView {
+    #[serde(default)]
+    pub kind: SharingKind,
     pub z: u16,
     pub k: u16,
     pub worst_coalition: u16,
@@ -278,7 +283,7 @@ pub struct Collection {
     pub claim: Option<String>,
 }
 
-/// `sharing`, `shape` and `ledger` are null if a stored ledger fails its checksum.
+/// `sharing`, `kind`, `shape` and `ledger` are null if a stored ledger fails its checksum.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AuditEntry {
     pub id: String,
@@ -296,6 +301,8 @@ pub struct AuditEntry {
     pub may_be_dated_ahead: bool,
     pub exposure: ExposureView,
     pub sharing: Option<String>,
+    #[serde(default)]
+    pub kind: Option<SharingKind>,
     pub shape: Option<Shape>,
     pub ledger: Option<Ledger>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -314,6 +321,8 @@ pub struct AuditGap {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AuditRescue {
     pub sharing: String,
+    #[serde(default)]
+    pub kind: SharingKind,
     pub shape: Shape,
     pub ledger: Ledger,
 }

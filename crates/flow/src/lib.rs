@@ -25,5 +25,6 @@ pub use permit::{Checked, Clearance, Permit, StockPermit, Unsynced};
 pub use planner::Planner;
 pub use request::{End, Request};
 pub use rules::{Lane, Operator, OperatorId, Policy, Rules, Slot};
+pub use splitmesh_sharing::SharingKind;
 pub use stock::Ahead;
 pub use width::{Prices, wire_bytes};

@@ -3,7 +3,7 @@
 use crate::classes::Classes;
 use crate::program::{Flow, Program};
 use crate::routes::{Route, Routes};
-use crate::width::Width;
+use crate::width::{Spread, Width};
 use crate::{Ahead, Lane, Ledger, NoPlan, Prices, Request, width};
 use std::collections::BTreeMap;
 
@@ -40,7 +40,7 @@ impl Planner {
         let (policy, prices) = (request.rules.policy.enforced(), self.prices);
         let priced = |stocked: &[Lane]| {
             let routes = Routes::with_stock(request, stocked);
-            Some((width::choose(request, policy, prices, loss, (&routes, ahead.columns))?, routes))
+            Some((width::choose(request, policy, prices, (loss, Spread::Full), (&routes, ahead.columns))?, routes))
         };
         let stocked = (!ahead.lanes.is_empty()).then(|| priced(&ahead.lanes)).flatten();
         // Stock that runs out ties the rest of its shares to far lanes, which a plan without it may beat.
@@ -50,6 +50,13 @@ impl Planner {
         stocked
             .and_then(|it| self.fill(request, it, ahead))
             .or_else(|| self.fill(request, fresh.or_else(|| priced(&[]))?, ahead))
+    }
+
+    /// For a train of so many messages in short shares. `None` also if a safe plan needs more shares than those can have.
+    pub fn plan_short(&mut self, request: &Request, loss: f64, messages: usize) -> Option<Ledger> {
+        let (policy, routes) = (request.rules.policy.enforced(), Routes::between(request));
+        let width = width::choose(request, policy, self.prices, (loss, Spread::Short { messages }), (&routes, 0))?;
+        self.fill(request, (width, routes), &Ahead::default()).map(|(ledger, _)| ledger)
     }
 
     /// How many plans were not in the cache.

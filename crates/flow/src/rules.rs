@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
+use splitmesh_sharing::SharingKind;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -92,6 +93,8 @@ pub struct Operator {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
     pub policy: Policy,
+    /// Full shares are allowed under either kind.
+    pub sharing: SharingKind,
     /// Removed operators stay listed, because what they have seen still counts.
     pub operators: BTreeMap<OperatorId, Operator>,
 }

@@ -5,6 +5,7 @@
 
 use crate::routes::Routes;
 use crate::{MAX_SHARES, Policy, Request};
+use splitmesh_sharing::KEY_SHARE_LEN;
 
 /// What a plan's costs are worth, in milliseconds of waiting. They choose among safe plans, and cannot make one unsafe.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,6 +53,32 @@ const SEGMENT: usize = 1448;
 /// About how many bytes one share puts on an office's link.
 pub fn wire_bytes(share_len: usize) -> usize {
     SHARE_OVERHEAD + share_len + (SHARE_OVERHEAD - SEGMENT_OVERHEAD + share_len) / SEGMENT * SEGMENT_OVERHEAD
+}
+
+/// How a payload is spread over its shares.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Spread {
+    Full,
+    /// Each message of a train has a key of its own.
+    Short {
+        messages: usize,
+    },
+}
+
+impl Spread {
+    /// The fragments that hold payload. In short shares the key's do too.
+    fn fragments(self, policy: Policy, first_wave: usize, cap: usize, slack: usize) -> Option<usize> {
+        let k = fragments(policy, first_wave, cap, slack)?;
+        Some(if self == Self::Full { k } else { k + cap + policy.coalition_relays() })
+    }
+
+    fn share_len(self, payload_len: usize, fragments: usize) -> usize {
+        payload_len.div_ceil(fragments) + if let Self::Short { messages } = self { messages * KEY_SHARE_LEN } else { 0 }
+    }
+
+    fn most_shares(self) -> usize {
+        if self == Self::Full { MAX_SHARES } else { FAST_CODE_SHARES }
+    }
 }
 
 /// What a plan holds beyond what the policy demands.
@@ -121,11 +148,11 @@ pub fn choose(
     request: &Request,
     policy: Policy,
     prices: Prices,
-    loss: f64,
+    (loss, spread): (f64, Spread),
     (routes, stock_columns): (&Routes, usize),
 ) -> Option<Width> {
     let payload_len = request.payload_len.max(1);
-    let least_bytes = least_copies(policy, routes)? * payload_len as f64;
+    let least_bytes = least_copies(policy, spread, routes)? * payload_len as f64;
     let two_relay = routes.all.iter().filter(|route| route.lane.second.is_some()).count();
     let ms_per_byte_sent = 8.0 / f64::from(request.kbit_s.unwrap_or(UNKNOWN_KBIT_S).max(1));
     let search = Search {
@@ -133,6 +160,7 @@ pub fn choose(
         bands: Bands::of(routes)?,
         stocked: Stocked::of(routes, stock_columns, policy),
         payload_len,
+        spread,
         loss,
         most_share_bytes: least_bytes + (least_bytes * MOST_ADDED).max(BYTES_ALWAYS_AFFORDED),
         ms_per_byte_sent,
@@ -151,10 +179,10 @@ pub fn fragments(policy: Policy, first_wave: usize, cap: usize, slack: usize) ->
 }
 
 /// The least share bytes per message byte of any safe plan.
-fn least_copies(policy: Policy, routes: &Routes) -> Option<f64> {
+fn least_copies(policy: Policy, spread: Spread, routes: &Routes) -> Option<f64> {
     let copies = routes.up_to_each_level().into_iter().zip(1..).filter_map(|(lanes, cap)| {
-        let shares = lanes.min(MAX_SHARES);
-        Some(shares as f64 / fragments(policy, shares, cap, 0)? as f64)
+        let shares = lanes.min(spread.most_shares());
+        Some(shares as f64 / spread.fragments(policy, shares, cap, 0)? as f64)
     });
     copies.min_by(f64::total_cmp)
 }
@@ -210,6 +238,7 @@ struct Search {
     bands: Bands,
     stocked: Stocked,
     payload_len: usize,
+    spread: Spread,
     /// The part of the packets that are lost, and resent.
     loss: f64,
     most_share_bytes: f64,
@@ -226,20 +255,29 @@ impl Search {
         let mut widest_below = 0;
         let Stocked { lanes: stocked, lowest_cap, columns, .. } = self.stocked;
         // Only the fast code takes stock.
-        let most_shares = if stocked > 0 { FAST_CODE_SHARES } else { MAX_SHARES };
+        let most_shares = if stocked > 0 { FAST_CODE_SHARES } else { self.spread.most_shares() };
         let levels = self.bands.lanes.chunks(self.bands.delays_ms.len()).zip(1..);
         for (lanes, cap) in levels.filter(|(_, cap)| *cap >= lowest_cap) {
             let widest = (stocked + lanes[lanes.len() - 1]).min(most_shares).saturating_sub(margin.reserve(cap));
             // Each band filled, all lanes, and, where a level adds many lanes, steps down to the level before.
             let band_ends = lanes.iter().map(|timely| stocked + timely + late).take_while(|&width| width < widest);
             let steps = std::iter::successors(Some(widest), |width| Some(width * 7 / 8).filter(|&w| w > widest_below));
-            for first_wave in band_ends.chain(steps) {
-                let Some(k) = fragments(self.policy, first_wave, cap, margin.slack) else { continue };
+            // Short shares cost little even in the narrowest plan, so those steps go up from there too.
+            let narrowest = (self.spread != Spread::Full).then_some(cap + margin.slack + self.policy.lanes_needed());
+            let narrow = std::iter::successors(narrowest, |width| Some(width + width.div_ceil(8)));
+            for first_wave in band_ends.chain(steps).chain(narrow.take_while(|&width| width < widest)) {
+                let Some(k) = self.spread.fragments(self.policy, first_wave, cap, margin.slack) else { continue };
                 let timely = first_wave - late - stocked;
                 let code_ms = if first_wave + margin.reserve(cap) > FAST_CODE_SHARES { self.slow_code_ms } else { 0.0 };
                 if let Some((price, horizon_ms)) = self.price(lanes, first_wave, timely, k, best_price - code_ms) {
-                    let margin =
-                        Margin { slack: margin.slack + self.slack_for_loss(first_wave - stocked, k), ..margin };
+                    // A short plan can be too narrow to spare that slack, and then gives way to a wider one.
+                    let for_loss = self.slack_for_loss(first_wave - stocked, k);
+                    let slack = match fragments(self.policy, first_wave, cap, margin.slack + for_loss) {
+                        Some(_) => margin.slack + for_loss,
+                        None if first_wave < widest => continue,
+                        None => margin.slack,
+                    };
+                    let margin = Margin { slack, ..margin };
                     best_price = price + code_ms;
                     let (cost, unstocked_len) =
                         ((rank, best_price), self.payload_len.div_ceil(k).saturating_sub(columns));
@@ -254,7 +292,7 @@ impl Search {
     /// Enough to cover the shares that lose a packet, five times in six. None if that would cost too much, as on a long
     /// message, where a resend is a small part of the wait.
     fn slack_for_loss(&self, first_wave: usize, k: usize) -> usize {
-        let packets = wire_bytes(self.payload_len.div_ceil(k)).div_ceil(SEGMENT + SEGMENT_OVERHEAD);
+        let packets = wire_bytes(self.spread.share_len(self.payload_len, k)).div_ceil(SEGMENT + SEGMENT_OVERHEAD);
         let resent = first_wave as f64 * packets as f64 * self.loss;
         let slack = (resent + resent.sqrt()).round();
         if slack <= k as f64 * MOST_FOR_LOSS { slack as usize } else { 0 }
@@ -265,7 +303,7 @@ impl Search {
         if self.payload_len as f64 * first_wave as f64 > self.most_share_bytes * k as f64 {
             return None;
         }
-        let (share_len, stocked) = (self.payload_len.div_ceil(k), self.stocked.lanes);
+        let (share_len, stocked) = (self.spread.share_len(self.payload_len, k), self.stocked.lanes);
         let price_of = |shares: usize, bytes: f64| shares as f64 * (bytes * self.ms_per_byte_spent + self.ms_per_frame);
         let (bytes, ahead) = (wire_bytes(share_len) as f64, share_len.min(self.stocked.columns));
         // Stock that is spent is sent anew, so its bytes cost as much as any.

@@ -2,7 +2,7 @@
 
 use crate::workload::{Office, Relay, Workload};
 use anyhow::Result;
-use splitmesh_flow::{OperatorId, Policy, Slot};
+use splitmesh_flow::{OperatorId, Policy, SharingKind, Slot};
 use splitmesh_node::settings::OfficeSettings;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys, OfficeSpec, OperatorSpec, RelaySpec};
 use splitmesh_roster::{Card, Identity, OfficeId};
@@ -28,6 +28,9 @@ pub struct Options {
     /// The offices' `key_ahead` setting
     #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = Options::default().key_ahead)]
     pub key_ahead: bool,
+    /// The kind of shares that the root has chosen
+    #[arg(long, value_name = "full|short", default_value_t)]
+    pub sharing: SharingKind,
     #[arg(skip)]
     pub policy: Policy,
 }
@@ -36,7 +39,8 @@ impl Default for Options {
     fn default() -> Self {
         let OfficeSettings { links, key_ahead, .. } = OfficeSettings::default();
         let office_links = links.unwrap_or(MOST_HUB_LINKS);
-        Self { office_links, unknown_reach: false, unknown_rates: false, key_ahead, policy: Policy::default() }
+        let (sharing, policy) = Default::default();
+        Self { office_links, unknown_reach: false, unknown_rates: false, key_ahead, sharing, policy }
     }
 }
 
@@ -74,6 +78,7 @@ impl Deployment {
         };
         let blueprint = Blueprint {
             policy: options.policy,
+            sharing: options.sharing,
             operators: workload.operators.iter().map(|each| &each.name).enumerate().map(operator).collect(),
             relays: first_relays().map(|(place, relay)| relay_spec(workload, relay, address(place))).collect(),
             offices: workload.offices.iter().zip(&offices).map(office).collect(),

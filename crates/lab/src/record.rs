@@ -109,6 +109,8 @@ pub struct RunFacts {
     pub observe: u32,
     /// A host was lost with its taps, so a share may have gone by unrecorded.
     pub taps_incomplete: bool,
+    /// The root had chosen short shares, for some of the run at least.
+    pub allows_short: bool,
     /// When the run ended.
     pub end_ms: f64,
     /// How long the network took to come up before time 0.

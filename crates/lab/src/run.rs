@@ -126,6 +126,7 @@ impl Run<'_> {
         let run = RunFacts {
             description: self.description(),
             observe: self.args.observe,
+            allows_short: self.args.deployment.sharing == splitmesh_flow::SharingKind::Short,
             end_ms: clock.now_ms(),
             setup_s,
             lab_cpu_s: usage::of(std::process::id())?.cpu_s - lab_cpu_before,

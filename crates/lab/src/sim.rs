@@ -30,7 +30,9 @@ mod world;
 pub use ageing::{AgeArgs, age};
 pub use bottleneck::{Bottleneck, PacketCounts};
 pub use context::CrashPoint;
-pub use explore::{ExploreArgs, Findings, explore, explore_seed, explore_wide_seed, has_mailboxes, parse_seeds};
+pub use explore::{
+    ExploreArgs, Findings, explore, explore_seed, explore_wide_seed, explore_with, has_mailboxes, parse_seeds,
+};
 pub use members::Seat;
 pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};

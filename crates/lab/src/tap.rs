@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use splitmesh_protocol::wire::{Body, Frame, Manifest, ShareFrame, Spend, StockFrame, StockHeader};
 use splitmesh_protocol::{Incarnation, LinkAction, LinkId, Machine, MessageId, Notice, Time};
 use splitmesh_roster::{Member, OfficeId, PublicKey};
-use splitmesh_sharing::{Shape, TAG_LEN};
+use splitmesh_sharing::{Shape, SharingKind, TAG_LEN};
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
-/// In both codecs the first shares depend on the key alone, so a key that serves twice repeats their bytes.
+/// In every codec the first shares begin with key alone, so a key that serves twice repeats their bytes.
 const KEY_SHARES: u16 = 4;
 /// Of each kind a tap samples this many frames, then one in two of as many again, then one in three, and so on.
 const SAMPLES_AT_FULL_RATE: u64 = 128;
@@ -29,6 +29,7 @@ pub struct Observation {
     pub id: MessageId,
     pub sharing: Incarnation,
     pub rescue: u8,
+    pub kind: SharingKind,
     pub index: u16,
     pub n: u16,
     pub z: u16,
@@ -183,6 +184,7 @@ impl<M: Machine + KnowsMembers> Tap<M> {
                 id,
                 sharing,
                 rescue,
+                kind: manifest.train.shape().kind(),
                 index,
                 n,
                 z,

@@ -88,6 +88,8 @@ pub enum Bug {
     UnmaskedKeyStored,
     /// All messages of a train have the first one's key.
     TrainHasOneKey,
+    /// A short sharing goes on after the root has returned to full shares.
+    ShortOutlivesPolicy,
     /// A member's commands still count after their conversation has gone to another.
     DeposedOwnerCarriesOn,
     /// A relay goes by its roster's voters before a quorum of the earlier ones has shown them.

@@ -3,10 +3,11 @@
 use crate::error::require;
 use crate::keys::identity::{Signature, Statement, encode};
 use crate::list::delta::ListId;
+use crate::list::entry::MAX_NAME;
 use crate::rotation::pin::Pin;
 use crate::{Error, Identity, MAX_OPERATORS, NetworkId, PublicKey, Signer, check_address, check_name};
 use serde::{Deserialize, Serialize};
-use splitmesh_flow::{Operator, OperatorId, Policy, Rules};
+use splitmesh_flow::{Operator, OperatorId, Policy, Rules, SharingKind};
 use std::collections::BTreeSet;
 
 pub const MAX_SLOTS: u16 = 4096;
@@ -14,6 +15,9 @@ const MAX_ROOTS: usize = 16;
 const MAX_SEEDS: usize = 8;
 /// A charter names the one before it by hash, which already ties it to one network.
 const ANY_NETWORK: NetworkId = NetworkId([0; 32]);
+/// Ends the name of a network whose root has chosen short shares. Version 0.7 would refuse a charter with a new field,
+/// but it passes a name on, keeps it in its drafts, and shows it to a root who signs.
+const SHORT_SHARES: &str = " [sharing: short]";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roots {
@@ -44,7 +48,8 @@ pub struct OperatorEntry {
 pub struct Charter {
     pub version: u32,
     previous: [u8; 32],
-    pub name: String,
+    /// With any choice of short shares.
+    name: String,
     /// Who signs the next charter.
     pub roots: Roots,
     pub policy: Policy,
@@ -90,6 +95,26 @@ impl Charter {
     /// A draft of the next version, with nothing changed yet.
     pub fn next(&self) -> Self {
         Self { version: self.version + 1, previous: self.fingerprint(), terms: Terms::default(), ..self.clone() }
+    }
+
+    /// What people call the network.
+    pub fn name(&self) -> &str {
+        self.name.strip_suffix(SHORT_SHARES).unwrap_or(&self.name)
+    }
+
+    pub fn sharing(&self) -> SharingKind {
+        if self.name.ends_with(SHORT_SHARES) { SharingKind::Short } else { SharingKind::Full }
+    }
+
+    /// A name that leaves no room for the choice is cut.
+    pub fn set_sharing(&mut self, kind: SharingKind) {
+        let name = self.name.trim_end_matches(SHORT_SHARES);
+        self.name = match kind {
+            SharingKind::Full => name.to_owned(),
+            SharingKind::Short => {
+                [name[..name.floor_char_boundary(MAX_NAME - SHORT_SHARES.len())].trim_end(), SHORT_SHARES].concat()
+            }
+        };
     }
 
     pub(crate) fn has_terms(&self) -> bool {
@@ -167,7 +192,7 @@ impl Charter {
 
     pub fn rules(&self) -> Rules {
         let operators = self.operators().map(|(id, entry)| (id, Operator { owner: entry.owner, slots: entry.slots }));
-        Rules { policy: self.policy, operators: operators.collect() }
+        Rules { policy: self.policy, sharing: self.sharing(), operators: operators.collect() }
     }
 
     /// Checks everything but the signatures. `previous` is `None` for a network's first charter.

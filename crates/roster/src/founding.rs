@@ -13,7 +13,7 @@
 
 use crate::{Card, Charter, Enrolment, Error, Identity, OfficeEntry, OfficeId, Proposal, RelayEntry, Roots};
 use crate::{Roster, Signer, Undoing, Update};
-use splitmesh_flow::{OperatorId, Policy, Slot};
+use splitmesh_flow::{OperatorId, Policy, SharingKind, Slot};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,7 @@ pub struct OfficeSpec {
 #[derive(Clone, Debug, Default)]
 pub struct Blueprint {
     pub policy: Policy,
+    pub sharing: SharingKind,
     pub operators: Vec<OperatorSpec>,
     pub relays: Vec<RelaySpec>,
     pub offices: Vec<OfficeSpec>,
@@ -71,6 +72,7 @@ impl Blueprint {
         let office = |n| OfficeSpec { name: format!("office-{n}"), card: Card { links: Some(240), ..Card::default() } };
         Self {
             policy: Policy::default(),
+            sharing: SharingKind::Full,
             operators: (0..operators).map(operator).collect(),
             relays: (0..relays).map(relay).collect(),
             offices: (0..offices).map(office).collect(),
@@ -122,6 +124,7 @@ impl Founded {
 
         let roots = Roots { keys: vec![root.public()], quorum: 1 };
         let mut charter = Charter::first("local".into(), roots, blueprint.policy, delegate.public());
+        charter.set_sharing(blueprint.sharing);
         for (spec, key) in blueprint.operators.iter().zip(&operators) {
             charter.add_operator(spec.name.clone(), key.public(), spec.slots, spec.seeds.clone());
         }

@@ -45,7 +45,7 @@ pub struct Signed {
     pub signer: u64,
 }
 
-/// The `z` key fragments of one sharing, end to end. A key must never serve two payloads, so once it is
+/// All the random bytes of one sharing, by fragment. A key must never serve two payloads, so once it is
 /// [bound](crate::Shares::bind) its bytes end with a fingerprint of its payload, which every later split checks.
 /// Between the two lies the payload's signature, if it has one.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -94,6 +94,7 @@ impl Key {
     }
 
     pub fn bind_to(&mut self, shape: &Shape, envelope: &Envelope, body: &[u8]) -> Result<(), Error> {
+        shape.validate()?;
         let digest = payload::pack(Threads::Current, (shape, self), envelope, body)?.digest;
         self.bind(&digest);
         Ok(())

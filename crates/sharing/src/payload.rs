@@ -7,7 +7,7 @@
 //! The digest is BLAKE3 of the two lengths, the envelope and the body. The envelope's first field may be a signature.
 
 use crate::limits::{DIGEST_LEN, HEADER_LEN, MAX_BODY, MAX_PARCEL, MIN_PAYLOAD, SIGNATURE_LEN};
-use crate::{Envelope, Error, Key, Shape, Threads, is_readable};
+use crate::{Envelope, Error, Key, Shape, SharingKind, Threads, is_readable, short};
 use splitmesh_planted::{Bug, is_planted};
 
 /// The kind and the length of the signature's field.
@@ -75,13 +75,18 @@ pub(crate) fn pack<'a>(
     }
     let described = [&(body.len() as u32).to_le_bytes()[..], &(fields.len() as u16).to_le_bytes(), &fields].concat();
     let body_start = DIGEST_LEN + described.len();
-    let (first, rest) = body.split_at(body.len().min(body_start.next_multiple_of(shape.fragment_len()) - body_start));
+    let (first, rest) =
+        body.split_at(body.len().min(body_start.next_multiple_of(shape.payload_columns()) - body_start));
     let digest = threads.hash(&described, body);
     Ok(Packed { head: [digest.as_bytes(), &described[..], first].concat(), rest, digest })
 }
 
-/// Checks a rebuilt payload, and turns its buffer into the body.
-pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<Unpacked, Error> {
+/// Checks the payload in a sharing's decoded fragments, and turns their buffer into the body.
+pub(crate) fn unpack(threads: Threads, shape: &Shape, fragments: Vec<u8>) -> Result<Unpacked, Error> {
+    let mut payload = match shape.kind() {
+        SharingKind::Full => fragments,
+        SharingKind::Short => short::decrypt(shape, fragments),
+    };
     // Lengths that point outside the payload can only be the noise of a wrong decoding.
     let (body_start, body_end) = body_bounds(&payload).ok_or(Error::DigestMismatch)?;
     let intact = threads.hash(&[], &payload[DIGEST_LEN..body_end]) == payload[..DIGEST_LEN];

@@ -1,7 +1,9 @@
 //! Splitting a message into shares, and joining shares into the message.
 
 use crate::codec::Share;
-use crate::{Envelope, Error, Key, Shape, Threads, payload};
+use crate::payload::{self, Packed};
+use crate::{Envelope, Error, Key, Shape, SharingKind, Threads, short};
+use std::borrow::Cow;
 use std::fmt;
 
 /// All `n` shares of one sharing.
@@ -35,6 +37,37 @@ impl fmt::Debug for Shares {
     }
 }
 
+/// What the code makes one message's shares of.
+pub(crate) struct Fragments<'a> {
+    /// The key's, or all those of a short sharing.
+    first: Cow<'a, [u8]>,
+    /// A short sharing has none in the clear.
+    rest: Option<Packed<'a>>,
+    pub digest: blake3::Hash,
+}
+
+impl<'a> Fragments<'a> {
+    /// For a shape that has been checked.
+    pub fn new(
+        threads: Threads,
+        (shape, key): (&Shape, &'a Key),
+        envelope: &Envelope,
+        body: &'a [u8],
+    ) -> Result<Self, Error> {
+        let payload = payload::pack(threads, (shape, key), envelope, body)?;
+        let (key, digest) = (key.fragments_for(shape, &payload.digest)?, payload.digest);
+        Ok(match shape.kind() {
+            SharingKind::Full => Self { first: key.into(), rest: Some(payload), digest },
+            SharingKind::Short => Self { first: short::encrypt(shape, key, &payload).into(), rest: None, digest },
+        })
+    }
+
+    pub fn iter(&self, shape: &Shape) -> impl Iterator<Item = &[u8]> {
+        let len = shape.fragment_len();
+        self.first.chunks(len).chain(self.rest.iter().flat_map(move |it| it.fragments(len))).take(shape.needed())
+    }
+}
+
 /// Makes every share. The same arguments give the same bytes on every machine and in every version.
 pub fn split(shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
     Threads::Current.split(shape, key, envelope, body)
@@ -49,17 +82,16 @@ impl Threads<'_> {
     /// [`split`], on these threads.
     pub fn split(self, shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
         let codec = shape.checked_codec()?;
-        let (payload, share_len) = (payload::pack(self, (shape, key), envelope, body)?, shape.fragment_len());
-        let key = key.fragments_for(shape, &payload.digest)?;
-        let fragments: Vec<_> =
-            key.chunks(share_len).chain(payload.fragments(share_len)).take(shape.needed()).collect();
-        Ok(Shares { bytes: codec.encode(self, shape, &fragments), share_len, digests: vec![payload.digest] })
+        let fragments = Fragments::new(self, (shape, key), envelope, body)?;
+        let bytes = codec.encode(self, shape, &Vec::from_iter(fragments.iter(shape)));
+        Ok(Shares { bytes, share_len: shape.fragment_len(), digests: vec![fragments.digest] })
     }
 
     /// [`join`], on these threads.
     pub fn join(self, shape: &Shape, shares: &[(u16, &[u8])]) -> Result<(Envelope, Vec<u8>), Error> {
         let codec = shape.checked_codec()?;
-        payload::unpack(self, codec.decode(self, shape, &choose(shape, shares)?)).map(|it| (it.envelope, it.body))
+        payload::unpack(self, shape, codec.decode(self, shape, &choose(shape, shares)?))
+            .map(|it| (it.envelope, it.body))
     }
 }
 

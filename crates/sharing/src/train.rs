@@ -4,7 +4,7 @@
 //! decodes without the others. Each message keeps its own key, and the shares that it would have alone.
 
 use crate::codec::Codec;
-use crate::ramp::choose;
+use crate::ramp::{Fragments, choose};
 use crate::{Envelope, Error, Key, Shape, Shares, Threads, payload};
 use splitmesh_planted::{Bug, is_planted};
 use std::ops::Range;
@@ -40,7 +40,7 @@ impl Train {
 
     /// The most that the shares' lengths may add up to, in a train of several messages like `shape`.
     pub fn widest(shape: &Shape) -> usize {
-        if shape.codec == Codec::Narrow as u8 { STRIPE_LEN } else { 0 }
+        if shape.codec == Codec::Wide as u8 { 0 } else { STRIPE_LEN }
     }
 
     pub fn shapes(&self) -> &[Shape] {
@@ -55,6 +55,11 @@ impl Train {
     /// The length of one of its shares.
     pub fn width(&self) -> usize {
         self.width
+    }
+
+    /// The bytes of its decoded fragments, padding and all.
+    pub fn payload_bytes(&self) -> usize {
+        self.shape().payload_fragments() * self.width
     }
 
     pub fn stripes(&self) -> usize {
@@ -78,20 +83,19 @@ impl Train {
         let mut digests = Vec::with_capacity(messages.len());
         for (shape, (key, envelope, body)) in self.shapes.iter().zip(messages) {
             let key = if is_planted(Bug::TrainHasOneKey) { messages[0].0 } else { key };
-            let (payload, len) = (payload::pack(Threads::Current, (shape, key), envelope, body)?, shape.fragment_len());
-            let key = key.fragments_for(shape, &payload.digest)?;
-            digests.push(payload.digest);
-            for (row, fragment) in matrix.chunks_mut(self.width).zip(key.chunks(len).chain(payload.fragments(len))) {
+            let fragments = Fragments::new(Threads::Current, (shape, key), envelope, body)?;
+            digests.push(fragments.digest);
+            for (row, fragment) in matrix.chunks_mut(self.width).zip(fragments.iter(shape)) {
                 row[column..][..fragment.len()].copy_from_slice(fragment);
             }
-            column += len;
+            column += shape.fragment_len();
         }
         let fragments: Vec<&[u8]> = matrix.chunks(self.width).collect();
         let bytes = self.codec.encode(threads, &self.with_len(self.width), &fragments);
         Ok(Shares { bytes, share_len: self.width, digests })
     }
 
-    /// The most columns of its shares that can come from stock. Only the code whose columns can be moved takes any.
+    /// The most columns of its shares that can come from stock. Only full shares whose columns can be moved take any.
     pub fn stock_columns(&self) -> usize {
         if self.codec == Codec::Narrow { self.columns(0).len() } else { 0 }
     }
@@ -137,7 +141,7 @@ impl Train {
         Ok(())
     }
 
-    /// Turns at least `z + k` shares' parts of one stripe into that stripe of the `k` payload fragments.
+    /// Turns at least `z + k` shares' parts of one stripe into that stripe of the payload's fragments.
     pub fn decode(&self, threads: Threads, stripe: usize, shares: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
         if stripe >= self.stripes() {
             return Err(Error::BadTrain);
@@ -148,14 +152,14 @@ impl Train {
 
     /// Rebuilds each message from all that [`Self::decode`] gave, in order, and checks its digest.
     pub fn unpack(&self, threads: Threads, mut stripes: Vec<Vec<u8>>) -> Vec<Result<payload::Unpacked, Error>> {
-        let fragments = usize::from(self.shape().k);
+        let fragments = self.shape().payload_fragments();
         let mut column = 0;
-        let payload_of = |shape: &Shape| {
+        let mut payload_of = |shape: &Shape| {
             let mut payload = Vec::new();
             if let ([_], [whole]) = (&self.shapes[..], &mut stripes[..]) {
                 return std::mem::take(whole);
             }
-            payload.reserve_exact(shape.capacity());
+            payload.reserve_exact(fragments * shape.fragment_len());
             for fragment in 0..fragments {
                 for stripe in &stripes {
                     let row = &stripe[fragment * (stripe.len() / fragments)..][column..stripe.len() / fragments];
@@ -165,7 +169,7 @@ impl Train {
             column += shape.fragment_len();
             payload
         };
-        self.shapes.iter().map(payload_of).map(|payload| payload::unpack(threads, payload)).collect()
+        self.shapes.iter().map(|shape| payload::unpack(threads, shape, payload_of(shape))).collect()
     }
 
     fn with_len(&self, len: usize) -> Shape {

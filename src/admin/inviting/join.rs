@@ -88,7 +88,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if args.json {
         output::json(&json!({ "name": name, "network": network, "key": key, "user": user, "token": token }))?;
     } else {
-        say!("{}", plain(&format!("Joined network {}, id {network}, as {name}.", roster.charter().name)));
+        say!("{}", plain(&format!("Joined network {}, id {network}, as {name}.", roster.charter().name())));
         if let Some((user, token)) = user.zip(token) {
             say!("The personal link of {user}, for the staff page, is shown only this once:\n{token}");
         }

@@ -101,7 +101,7 @@ impl Visit {
         let token = self.token.take().map_or_else(|| self.applicant.create_user(user), Ok)?;
         Ok(Step::Joined {
             office: name,
-            network: roster.charter().name.clone(),
+            network: roster.charter().name().to_owned(),
             token: self.token.insert(token).clone(),
         })
     }

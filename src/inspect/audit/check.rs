@@ -9,7 +9,7 @@ use splitmesh_api::{AuditCoverage, AuditEntry};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster};
-use splitmesh_sharing::Shape;
+use splitmesh_sharing::{Shape, SharingKind};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
@@ -28,6 +28,8 @@ pub struct Checked {
     /// Those of rescues too.
     pub ledgers: u64,
     pub rescues: u64,
+    /// The ledgers of short sharings, by their codec.
+    pub short: u64,
     pub signature: Signature,
     #[serde(skip)]
     pub breaches: Vec<Breach>,
@@ -72,7 +74,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
     // Version 0.6 took `made_on` from the machine's clock.
     let (mut coverage, made_on) = (header.coverage, header.as_of.as_ref().map(Day::of).or(header.made_on));
     let mut marks = Marks::new(header.office, header.as_of);
-    let mut damaged = Vec::new();
+    let (mut damaged, mut short) = (Vec::new(), 0);
     hasher.update(&first);
     let footer: Footer = loop {
         let line = next_line()?;
@@ -93,6 +95,8 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         ledgers += 1;
         let entry: AuditEntry = serde_json::from_slice(&line).with_context(|| format!("line {}", ledgers + 1))?;
         rescues += entry.rescues.len() as u64;
+        let shapes = entry.shape.iter().chain(entry.rescues.iter().map(|rescue| &rescue.shape));
+        short += shapes.filter(|shape| shape.kind() == SharingKind::Short).count() as u64;
         if entry.ledger.is_none() || entry.shape.is_none() {
             let days = Period { from: Some(Day::at(entry.accepted_at)), until: entry.keyed_by.map(Day::at) };
             damaged.push(Doubt::of_damaged(&entry.id, days));
@@ -114,6 +118,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
         coverage,
         ledgers: ledgers + rescues,
         rescues,
+        short,
         signature,
         breaches,
         damaged,
@@ -155,6 +160,8 @@ fn judge_id(id: &str, exporter: Option<OfficeId>, roster: &Roster) -> Result<Mes
 fn judge_sharing((ledger, shape): (Ledger, Shape), roster: &Roster) -> Result<()> {
     let fits = (shape.n, shape.z, shape.k) == (ledger.n(), ledger.z(), ledger.k());
     ensure!(fits, "the message was shared with another n, z or k than its ledger's");
+    let is_allowed = shape.kind() == SharingKind::Full || roster.has_allowed_short();
+    ensure!(is_allowed, "it went in short shares, which no charter in this roster allows");
     ledger.check(roster.rules())?;
     Ok(())
 }

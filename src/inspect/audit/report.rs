@@ -48,6 +48,8 @@ struct Report {
     verdict: Verdict,
     network: String,
     ledgers: u64,
+    /// Of those, the ledgers of short sharings.
+    short: u64,
     breaches: Vec<Breach>,
     exports: Vec<Export>,
     /// The offices with no export that passes and is signed with their present key.
@@ -106,6 +108,7 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Per
         };
         report.verdict = report.verdict.max(verdict);
         report.ledgers += checked.as_ref().map_or(0, |it| it.ledgers);
+        report.short += checked.as_ref().map_or(0, |it| it.short);
         report.breaches.append(&mut breaches);
         let error = fault.or_else(|| doubts.first().map(|doubt| doubt.reason.clone()));
         report.exports.push(Export { file: file.display().to_string(), checked, verdict, error, doubts });
@@ -216,6 +219,9 @@ fn show(report: &Report, roster: &Roster) -> Result<()> {
     if !report.missing.is_empty() {
         let (offices, names) = (count(report.missing.len(), "office"), plain(&some_of(&report.missing)));
         say!("No signed export that passes from {offices}: {names}.");
+    }
+    if report.short > 0 {
+        say!("Short shares, whose secrecy rests on a cipher too: {}.", count(report.short, "ledger"));
     }
     let with = |verdict| report.exports.iter().filter(|export| export.verdict == verdict).count();
     let sentence = |verdict, words| match with(verdict) {

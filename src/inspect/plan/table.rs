@@ -2,15 +2,13 @@
 
 use super::fleet::Fleet;
 use crate::output::{count, plain};
-use anyhow::Result;
 use splitmesh_flow::{End, Lane, Ledger, OperatorId, Rules, wire_bytes};
-use splitmesh_sharing::Shape;
+use splitmesh_sharing::{Shape, SharingKind};
 use std::collections::BTreeMap;
 
-pub fn render(fleet: &Fleet, links: &[End], ledger: &Ledger, bytes: usize, payload_len: usize) -> Result<String> {
-    let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len)?;
-    let lines = [summary(&fleet.rules, ledger, &shape, bytes), by_operator(fleet, links, ledger)];
-    Ok(lines.map(|lines| lines.join("\n")).join("\n\n"))
+pub fn render(fleet: &Fleet, links: &[End], ledger: &Ledger, shape: &Shape, bytes: usize) -> String {
+    let lines = [summary(&fleet.rules, ledger, shape, bytes), by_operator(fleet, links, ledger)];
+    lines.map(|lines| lines.join("\n")).join("\n\n")
 }
 
 fn summary(rules: &Rules, ledger: &Ledger, shape: &Shape, bytes: usize) -> Vec<String> {
@@ -25,9 +23,13 @@ fn summary(rules: &Rules, ledger: &Ledger, shape: &Shape, bytes: usize) -> Vec<S
     };
     let (seen, z, relays) = (ledger.exposure(rules).worst_coalition, ledger.z(), rules.policy.coalition_relays());
     let (jammers, spare) = (rules.policy.jammers, usize::from(first_wave) - needed);
+    let hidden = match shape.kind() {
+        SharingKind::Full => "shares reveal nothing",
+        SharingKind::Short => "short shares reveal nothing unless AES-256 is broken",
+    };
     vec![
         format!("Shares    {first_wave} sent at once and {reserve} in reserve, of {} each", count(share_len, "byte")),
-        format!("Secrecy   z = {z} shares reveal nothing; one operator and {relays} relays see at most {seen}"),
+        format!("Secrecy   z = {z} {hidden}; one operator and {relays} relays see at most {seen}"),
         format!(
             "Decoding  any {needed} rebuild it (k = {}), so {spare} may be lost; jammers can take {jammers}",
             shape.k

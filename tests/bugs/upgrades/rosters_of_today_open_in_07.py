@@ -42,6 +42,8 @@ class OldFolder:
             return f"it refuses the file: {taken.err}"
         old = json.loads(must("roster", "show", "old", "--json", program=OLD))
         new = json.loads(must("roster", "show", "today.roster", "--json"))
+        if new["sharing"] == "short":
+            new["name"] += " [sharing: short]"
         # Each version words its own warnings.
         if not has_all_of(old | {"warnings": new["warnings"]}, new):
             return f"it reads {old}, and not {new}"
@@ -83,6 +85,7 @@ def changes(net):
     yield delegate("ban", "north-0", "--remove")
     yield delegate("ban", "south-0")
     yield charter("set-policy", "--spies", 3, "--jammers", 1)
+    yield charter("set-policy", "--sharing", "short")
     yield charter("same-owner", "coast", "hills")
 
     yield charter("change-operator", "west", "--key", new_key("new-west"))

@@ -102,6 +102,7 @@ impl Ledgers {
         };
         let view = |LedgerRow { sharing, shape, ledger, .. }| AuditRescue {
             sharing: format!("{:016x}", sharing.0),
+            kind: shape.kind(),
             shape,
             ledger,
         };
@@ -128,6 +129,7 @@ impl Ledgers {
             may_be_dated_ahead,
             exposure,
             sharing,
+            kind: shape.map(|shape| shape.kind()),
             shape,
             ledger,
             rescues,

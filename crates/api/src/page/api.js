@@ -9,7 +9,7 @@ import { parse, request } from "./connection.js";
  * }} Access
  * @typedef {{ id: number, name: string, site: string, groups: string[], revoked: boolean }} Office
  * @typedef {{ operator: string, shares: number }} OperatorShares
- * @typedef {{ z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure
+ * @typedef {{ kind?: string, z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure
  * @typedef {{
  *   to: string[], state: string, reason: string | null, maybe_delivered: boolean, bytes_arrived: number,
  *   parts_arrived: number[], sent_again: boolean, pending: boolean

@@ -17,7 +17,7 @@ function bar(name, shares, cap, className = "") {
 }
 
 /** @param {Exposure} exposure */
-export function picture({ z, k, worst_coalition, by_operator }) {
+export function picture({ kind, z, k, worst_coalition, by_operator }) {
   return el(
     "figure",
     "",
@@ -31,5 +31,6 @@ export function picture({ z, k, worst_coalition, by_operator }) {
       ...bar(words.worstCase, worst_coalition, z, "worst"),
     ),
     el("p", "hint", `${words.worstCaseIs} ${worst_coalition <= z ? words.learnNothing : words.learnPart}`),
+    ...(kind === "short" ? [el("p", "hint", words.restsOnCipher)] : []),
   );
 }

@@ -1,7 +1,7 @@
 //! Fleets for the tests.
 #![allow(dead_code, reason = "each test file uses some of these")]
 
-use splitmesh_flow::{End, Ledger, NoPlan, Operator, OperatorId, Planner, Policy, Request, Rules, Slot};
+use splitmesh_flow::{End, Ledger, NoPlan, Operator, OperatorId, Planner, Request, Rules, Slot};
 
 pub const LARGE: usize = 2 << 20;
 
@@ -13,7 +13,7 @@ pub fn slot(operator: u16, index: u16) -> Slot {
 pub fn rules(slots: &[u16]) -> Rules {
     let operators =
         slots.iter().zip(0..).map(|(&slots, id)| (OperatorId(id), Operator { owner: OperatorId(id), slots }));
-    Rules { policy: Policy::default(), operators: operators.collect() }
+    Rules { operators: operators.collect(), ..Rules::default() }
 }
 
 pub fn end(slot: Slot) -> End {

@@ -20,6 +20,9 @@ const MOST_RESCUES: usize = 24;
 
 pub fn check(rows: &Rows, record: &Record, history: &History, verdict: &mut Verdict) {
     let Some(owners) = owners_of_relays(rows.workload, record, verdict) else { return };
+    for (id, _) in record.observed.short().iter().filter(|_| !record.run.allows_short) {
+        verdict.breach(Promise::NeverWeaker, format!("{id} went in short shares, which the root had not chosen"));
+    }
     let mut sightings = Cow::from(record.observed.sightings());
     if !sightings.is_sorted() {
         sightings.to_mut().sort_unstable();

@@ -267,6 +267,16 @@ fn only_a_senders_restore_excuses_a_second_sharing() {
     expect(&[Promise::Secrecy], "", |case| case.see(&Sharing { z: 31, ..sharing(0, "first") }, "r0", 0));
 }
 
+#[test]
+fn short_shares_that_the_root_has_not_chosen_break_promise_5() {
+    for (allows_short, broken) in [(true, &[][..]), (false, &[Promise::NeverWeaker])] {
+        expect(broken, "", |case| {
+            case.record.observed.note_short("m0", "first");
+            case.record.run.allows_short = allows_short;
+        });
+    }
+}
+
 /// The taps see too little of the first sharing to rebuild the message, and so many shares of its rescue.
 fn rescue(case: &mut Case, shares: u16) -> Sharing {
     let rescue = Sharing { id: "m0-r1".into(), ..sharing(0, "first") };

@@ -282,6 +282,7 @@ fn blueprint() -> Blueprint {
     let card = Card { site: "here".into(), links: OfficeSettings::default().links, blocked: None };
     Blueprint {
         policy: POLICY,
+        sharing: Default::default(),
         operators: RELAYS
             .map(|it| OperatorSpec { name: format!("operator{it}"), slots: 1, seeds: Vec::new() })
             .collect(),

@@ -18,6 +18,7 @@ const REDELIVERED: [&str; 1] = ["redelivered"];
 const OBSERVED: [&str; 6] = ["relay", "id", "sharing", "index", "z", "k"];
 const SHARINGS: [&str; 3] = ["id", "sharing", "n"];
 const RESCUES: [&str; 2] = ["id", "of"];
+const SHORT: [&str; 2] = ["id", "sharing"];
 const SHARES: [&str; 7] = ["id", "sharing", "index", "stripe", "stocked", "digest", "head"];
 const STOCK: [&str; 8] = ["relay", "from", "to", "incarnation", "start", "columns", "row", "head"];
 const SPENT: [&str; 8] = ["id", "sharing", "n", "z", "k", "start", "columns", "rows"];
@@ -116,6 +117,7 @@ fn write_observed(observed: &Observed, dir: &Path) -> Result<()> {
     });
     table::write(&dir.join("shares.csv"), &SHARES, shares)?;
     table::write(&dir.join("rescues.csv"), &RESCUES, observed.rescues())?;
+    table::write(&dir.join("short.csv"), &SHORT, observed.short())?;
     write_stock(observed, dir)?;
     let samples = observed.samples().iter().map(|sample| (sample.kind, hex::encode(&sample.bytes)));
     table::write(&dir.join("samples.csv"), &SAMPLES, samples)?;
@@ -151,6 +153,12 @@ fn read_observed(dir: &Path) -> Result<Observed> {
     if dir.join("rescues.csv").exists() {
         table::read(&dir.join("rescues.csv"), RESCUES, |[id, of]| {
             observed.note_rescue(id, of);
+            Ok(())
+        })?;
+    }
+    if dir.join("short.csv").exists() {
+        table::read(&dir.join("short.csv"), SHORT, |[id, sharing]| {
+            observed.note_short(id, sharing);
             Ok(())
         })?;
     }

@@ -7,7 +7,8 @@ use anyhow::Context;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::{Incarnation, MessageId};
-use std::collections::BTreeMap;
+use splitmesh_sharing::SharingKind;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One message under one key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +45,8 @@ pub struct Observed {
     sharings: Vec<Sharing>,
     /// By each rescue's id, that of its message.
     rescues: BTreeMap<String, String>,
+    /// The `id` and `sharing` of each that is short.
+    short: BTreeSet<(String, String)>,
     sightings: Vec<Sighting>,
     share_bytes: Vec<ShareBytes>,
     samples: Vec<Sample>,
@@ -83,13 +86,24 @@ impl Observed {
         message: MessageId,
         keyed_by: Incarnation,
         rescue: u8,
-        [n, z, k]: [u16; 3],
+        (kind, [n, z, k]): (SharingKind, [u16; 3]),
     ) -> SharingRef {
-        let id = message.name_of_rescue(rescue.into());
+        let (id, sharing) = (message.name_of_rescue(rescue.into()), format!("{:016x}", keyed_by.0));
+        if kind == SharingKind::Short {
+            self.note_short(&id, &sharing);
+        }
         if rescue > 0 {
             self.note_rescue(&id, &message.to_string());
         }
-        self.sharing(&Sharing { id, sharing: format!("{:016x}", keyed_by.0), z, k, n: Some(n) })
+        self.sharing(&Sharing { id, sharing, z, k, n: Some(n) })
+    }
+
+    pub fn note_short(&mut self, id: &str, sharing: &str) {
+        self.short.insert((id.to_owned(), sharing.to_owned()));
+    }
+
+    pub fn short(&self) -> &BTreeSet<(String, String)> {
+        &self.short
     }
 
     pub fn note_rescue(&mut self, id: &str, of: &str) {
@@ -146,6 +160,7 @@ impl Observed {
             self.stock.rows.insert((*row, *relays.get(usize::from(relay.0)).context("stock names no known relay")?));
         }
         self.stock.spendings.extend(other.stock.spendings.iter().cloned());
+        self.short.extend(other.short.clone());
         self.rescues.extend(other.rescues.clone());
         self.samples.extend_from_slice(&other.samples);
         Ok(())
@@ -155,7 +170,7 @@ impl Observed {
     fn list_stock_under_its_messages(&mut self) {
         let (stock, mut spent) = (std::mem::take(&mut self.stock), FxHashSet::default());
         for spending @ &Spending { id, sharing, n, z, k, .. } in &stock.spendings {
-            let sharing = self.sharing_of(id, sharing, 0, [n, z, k]);
+            let sharing = self.sharing_of(id, sharing, 0, (SharingKind::Full, [n, z, k]));
             spent.extend(stock.seen_of(spending).map(|(relay, index)| Sighting { sharing, relay, index }));
         }
         self.sightings.iter().for_each(|seen| _ = spent.remove(seen));

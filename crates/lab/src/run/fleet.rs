@@ -183,9 +183,9 @@ impl Fleet {
             let relay = observed.relay(&node.name)?;
             for entry in node.rig.tapped().with_context(|| format!("cannot read the tap of {}", node.name))? {
                 match entry {
-                    Entry::Share(seen @ Observation { id, sharing, rescue, n, z, k, .. }) => {
-                        let name = || observed.sharing_of(id, sharing, rescue, [n, z, k]);
-                        let sharing = *known.entry((id, sharing, rescue, n, z, k)).or_insert_with(name);
+                    Entry::Share(seen @ Observation { id, sharing, rescue, kind, n, z, k, .. }) => {
+                        let name = || observed.sharing_of(id, sharing, rescue, (kind, [n, z, k]));
+                        let sharing = *known.entry((id, sharing, rescue, kind, n, z, k)).or_insert_with(name);
                         observed.observe(sharing, relay, &seen);
                     }
                     Entry::Stock(event) => observed.note_stock(relay, event),

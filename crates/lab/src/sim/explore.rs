@@ -22,6 +22,7 @@ use crate::check::{Breach, Promise};
 use anyhow::{Context as _, Result, ensure};
 use load::Load;
 use schedule::Schedule;
+use splitmesh_flow::SharingKind;
 use splitmesh_protocol::store::{Outgoing, Progress, Reason, Sent};
 use splitmesh_protocol::{Activity, MessageId};
 use splitmesh_roster::Roster;
@@ -58,6 +59,9 @@ pub struct ExploreArgs {
     /// Give the offices the node's own store and upkeep, in place of the model's
     #[arg(long, conflicts_with = "wide")]
     pub real_stores: bool,
+    /// The root's first choice of shares. With short ones, it changes its mind back and forth in some seeds
+    #[arg(long, value_name = "full|short", default_value_t, conflicts_with = "wide")]
+    pub sharing: SharingKind,
     /// Run only the wide seeds with these remainders by 16: 13,14,15 are the overloads
     #[arg(long, requires = "wide", value_delimiter = ',', value_name = "REMAINDERS")]
     pub only: Vec<u64>,
@@ -126,7 +130,7 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
         while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
             // A thread's name puts the seed in the message of a panic.
             let (trace, wide, lifted) = (args.trace, args.wide, args.lift.clone());
-            let options = Options { trace, real_stores: args.real_stores, ..Options::new(seed) };
+            let options = Options { trace, real_stores: args.real_stores, ..Options::new(seed).sharing(args.sharing) };
             let run = move || if wide { explore_wide_seed(seed, trace, &lifted) } else { explore_with(options) };
             let worker = thread::Builder::new().name(format!("seed {seed}")).spawn(run)?;
             let mut findings =
@@ -171,7 +175,8 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     explore_with(Options { trace, ..Options::new(seed) })
 }
 
-fn explore_with(options: Options) -> Result<Findings> {
+/// Runs the seed of these options on this thread.
+pub fn explore_with(options: Options) -> Result<Findings> {
     let seed = options.seed;
     let mut sim = play_faults(seed, options)?;
     if sim.checker.breaches.is_empty() {

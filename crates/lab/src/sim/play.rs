@@ -152,6 +152,7 @@ impl Sim {
         let run = RunFacts {
             description: format!("simulated, with seed {}", self.options.seed),
             observe: self.options.observe,
+            allows_short: self.founded().roster.has_allowed_short(),
             has_unlisted_faults: self.has_unlisted_faults,
             end_ms: self.checker.ms(self.now),
             setup_s: Duration::from_nanos(self.checker.origin).as_secs_f64(),

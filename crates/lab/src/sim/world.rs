@@ -19,7 +19,7 @@ use crate::deployment::{self, Deployment};
 use crate::workload::{Node, Workload};
 use anyhow::Result;
 use rayon::prelude::*;
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::{OperatorId, SharingKind, Slot};
 use splitmesh_protocol::{OfficeConfig, Tuning};
 use splitmesh_roster::{Identity, OfficeId};
 use std::collections::BTreeMap;
@@ -66,6 +66,11 @@ impl Options {
             real_stores: false,
             trace: false,
         }
+    }
+
+    pub fn sharing(mut self, kind: SharingKind) -> Self {
+        self.deployment.sharing = kind;
+        self
     }
 }
 

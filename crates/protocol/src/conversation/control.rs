@@ -12,7 +12,7 @@ use crate::mailbox::Deposits;
 use crate::store::Losses;
 use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
 use crate::{OfficeTuning, Time};
-use splitmesh_flow::Lane;
+use splitmesh_flow::{Lane, SharingKind};
 
 /// Frames that wait for their challenge. A jammer can replay any number.
 const UNPROVEN_KEPT: usize = 4;
@@ -108,6 +108,7 @@ impl Conversation {
         self.their_links.crowded_window = frame.crowded_window;
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
+            self.their_links.reads_short = Some(frame.reads_short == Some(true));
             self.sender.set_their_budget_spent(frame.is_budget_spent == Some(true));
             if let Some(holds_mail) = frame.holds_mail {
                 let held_keys = if holds_mail { frame.held_keys.clone() } else { Some(Vec::new()) };
@@ -271,6 +272,7 @@ impl Conversation {
             most_queues: (most_queues < Control::MAX_QUEUES).then_some(most_queues as u16),
             crowded_window: cx.room.receiving.crowded_window,
             lacks_reply_key: self.lacks_reply_key(cx).then_some(true),
+            reads_short: (cx.links.roster().rules().sharing == SharingKind::Short).then_some(true),
             ..bare
         }
     }

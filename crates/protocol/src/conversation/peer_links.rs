@@ -1,7 +1,10 @@
 //! What an office knows of a peer's links, and how far it can rely on that.
 
+use super::context::Context;
 use crate::link_manager::{LinkManager, site_number};
 use crate::wire::LinkReport;
+use splitmesh_flow::SharingKind;
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +25,8 @@ pub(super) struct PeerLinks {
     pub basis: Basis,
     /// From the peer's last frame. A crowd that has written together is likely to do so again.
     pub crowded_window: Option<u32>,
+    /// From its newest frame, which counts before its profile: a machine can go back to an older version.
+    pub reads_short: Option<bool>,
     /// The roster that it was worked out from.
     derived_from: Option<u64>,
 }
@@ -30,6 +35,21 @@ impl PeerLinks {
     /// Planning again is pointless until one of these changes.
     pub fn versions(&self, links: &LinkManager) -> [u64; 3] {
         [self.report.version.into(), links.report().version.into(), links.roster().digest()]
+    }
+
+    /// For a new sharing.
+    pub fn kind(&self, cx: &Context) -> SharingKind {
+        let roster = cx.links.roster();
+        let is_short = roster.rules().sharing == SharingKind::Short
+            && self.reads_short.unwrap_or_else(|| roster.reads_short(cx.peer));
+        if is_short { SharingKind::Short } else { SharingKind::Full }
+    }
+
+    /// Whether a sharing that has been made may send any more.
+    pub fn allows(&self, cx: &Context, kind: SharingKind) -> bool {
+        kind == SharingKind::Full
+            || cx.links.roster().rules().sharing == SharingKind::Short && self.reads_short != Some(false)
+            || is_planted(Bug::ShortOutlivesPolicy)
     }
 
     /// Returns whether it is news.

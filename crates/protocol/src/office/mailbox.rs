@@ -4,6 +4,7 @@ use super::Office;
 use crate::mailbox::{Address, Disposal, Keeping, parcel_for};
 use crate::store::{Command, DAY, Handling, Incoming, Labels, ParcelWord};
 use crate::{MAX_FRAME, Stream, Time};
+use splitmesh_flow::SharingKind;
 use splitmesh_roster::{OfficeId, Update};
 
 /// No tombstone or receipt is longer.
@@ -81,6 +82,7 @@ impl Office {
                 .corrected_profile(self.lineage.office, &self.identity, self.links.roster())
                 .or_else(|| self.dated_profile())
                 .or_else(|| self.links.corrected_duty())
+                .or_else(|| self.profile_for_short_shares())
         {
             // If it is refused, the status says that the mailbox is not published.
             let _ = self.links.submit_update(self.now, &update);
@@ -94,6 +96,15 @@ impl Office {
         }
         let since = self.links.network_time(self.now)?.as_secs();
         self.roster().sign_store_since(&self.identity, since, self.claims.has_missed_a_start()).ok()
+    }
+
+    /// A first contact leaves before this office can answer, so only the roster can tell its sender what it reads.
+    fn profile_for_short_shares(&self) -> Option<Update> {
+        let roster = self.roster();
+        let is_untold = roster.rules().sharing == SharingKind::Short && !roster.reads_short(self.id());
+        // A new store is about to sign its date, which tells it too.
+        (is_untold && roster.store_since(self.id()).is_some())
+            .then(|| roster.sign_profile_again(&self.identity).ok())?
     }
 
     /// Deals with all that have come from `carrier` and are next in their streams.

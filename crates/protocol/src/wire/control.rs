@@ -102,6 +102,9 @@ pub struct Control {
     /// Answers that, beside an offer: the speaker's public key for parcels.
     #[n(16)]
     pub reply_key: Option<minicbor::bytes::ByteVec>,
+    /// The speaker can read short shares, and its charter has chosen them.
+    #[n(17)]
+    pub reads_short: Option<bool>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -485,6 +488,7 @@ impl Control {
             most_queues: None,
             lacks_reply_key: None,
             reply_key: None,
+            reads_short: None,
         }
     }
 

@@ -71,7 +71,7 @@ impl Manifest {
     /// The most that its recipient holds if its stripes come in order: the payload, and the key's part of one stripe.
     pub fn peak_bytes(&self) -> usize {
         let (train, shape) = (&self.train, self.train.shape());
-        usize::from(shape.k) * train.width() + usize::from(shape.z) * train.columns(0).len()
+        train.payload_bytes() + (shape.needed() - shape.payload_fragments()) * train.columns(0).len()
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -5,9 +5,9 @@ use crate::rig::thief::{manifest, queue_offer};
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK};
 use splitmesh_protocol::store::Reason;
-use splitmesh_protocol::wire::{Body, Frame, Offer};
+use splitmesh_protocol::wire::{Ack, Body, Frame, LinkReport, Offer};
 use splitmesh_protocol::{Activity, Incarnation, OfficeConfig, Time};
-use splitmesh_sharing::{Priority, Shape};
+use splitmesh_sharing::{Priority, Shape, SharingKind};
 
 #[test]
 fn frames_of_an_earlier_protocol_change_nothing() {
@@ -74,4 +74,35 @@ fn the_word_of_older_relays_on_an_offices_version_changes_nothing() {
         world.run_for(TICK);
     }
     assert_eq!(world.victim.warnings, []);
+}
+
+/// Its profile says that it reads them, but its machine has gone back to a version that does not.
+#[test]
+fn an_office_that_does_not_show_short_shares_gets_full_ones() {
+    let mut network = NETWORK.clone();
+    network.amend(|charter| charter.set_sharing(SharingKind::Short)).unwrap();
+    let sharing = |world: &World, id| world.victim.sent(id).keying.as_ref().map(|it| (it.shape.kind(), it.rescue));
+    let answer = |world: &mut World, reads_short| {
+        let slots = LinkReport::listing(NETWORK.roster.relays().map(|(slot, _)| slot));
+        for _ in 0..20 {
+            let report = Some(LinkReport { version: 1, slots: slots.clone(), ..LinkReport::default() });
+            let ack = Some(Ack { answers: world.thief.offer_heard, ..Ack::default() });
+            let body = world.thief.control(|it| (it.report, it.ack, it.reads_short) = (report, ack, reads_short));
+            world.inject(&body);
+            world.run_for(TICK);
+        }
+    };
+    let profile = network.roster.sign_profile_again(&network.offices[STOLEN.0 as usize]).unwrap();
+    network.roster.apply(&profile).unwrap();
+    let mut world = World::new(&network, OfficeConfig::default());
+    world.introduce_thief();
+    answer(&mut world, Some(true));
+    let first = world.send(VICTIM, STOLEN, 100);
+    answer(&mut world, Some(true));
+    assert_eq!(sharing(&world, first), Some((SharingKind::Short, 0)));
+
+    answer(&mut world, None);
+    let second = world.send(VICTIM, STOLEN, 100);
+    answer(&mut world, None);
+    assert_eq!([first, second].map(|id| sharing(&world, id)), [1, 0].map(|rescue| Some((SharingKind::Full, rescue))));
 }

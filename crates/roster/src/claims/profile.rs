@@ -5,6 +5,7 @@ use crate::error::require;
 use crate::{Error, OfficeEntry, OfficeId, Roster};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use splitmesh_flow::SharingKind;
 
 /// Every node keeps every office's profile. Most of it is the key that mail is sealed to.
 pub(crate) const MAX_PROFILE: usize = 2048;
@@ -51,6 +52,9 @@ pub(crate) struct Profile {
     /// The last `store_since` of a store that the relays had shown to be old. It is here so that no rollback undoes it.
     #[n(5)]
     pub rolled_back_at: Option<u64>,
+    /// It says so once the root has chosen them. A version that cannot read them drops the field when it next signs.
+    #[n(6)]
+    pub reads_short: Option<bool>,
 }
 
 /// A time in which an office's group had one member.
@@ -64,6 +68,16 @@ pub struct LoneSpell {
 }
 
 impl Roster {
+    /// Whether the office has said that it can read short shares.
+    pub fn reads_short(&self, office: OfficeId) -> bool {
+        self.profiles.get(office).is_some_and(|held| held.view.reads_short == Some(true))
+    }
+
+    /// Whether any charter so far has chosen short shares.
+    pub fn has_allowed_short(&self) -> bool {
+        self.charters.iter().any(|held| held.charter.sharing() == SharingKind::Short)
+    }
+
     /// Whether the office has said so, and no store has claimed an epoch since.
     pub fn has_gained_members(&self, office: OfficeId) -> bool {
         self.profiles.get(office).is_some_and(|held| held.view.outgrown.is_some())

@@ -9,7 +9,7 @@ use splitmesh_flow::{OperatorId, Slot};
 
 pub const MAX_OPERATORS: usize = 256;
 pub const MAX_OFFICES: u32 = 250_000;
-const MAX_NAME: usize = 100;
+pub(crate) const MAX_NAME: usize = 100;
 /// With a space between each two. The fullest entries must still fit in one update.
 const MAX_GROUPS: usize = 128;
 const MAX_ADDRESS: usize = 255;

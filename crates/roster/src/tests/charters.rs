@@ -78,3 +78,19 @@ fn a_removed_operator_loses_its_relays_and_its_voice_but_stays_in_the_rules() {
     assert_eq!(net.roster.member(&net.relays[0].public()), None);
     assert_eq!(net.roster.rules().operators[&OperatorId(0)].slots, 4);
 }
+
+#[test]
+fn the_choice_of_short_shares_lasts_until_it_is_undone_and_fits_any_name() {
+    use splitmesh_flow::SharingKind::{Full, Short};
+    let mut net = network();
+    assert!(!net.roster.has_allowed_short());
+    for (kind, then) in [(Some(Short), Short), (None, Short), (Some(Short), Short), (Some(Full), Full)] {
+        net.amend(|charter| kind.into_iter().for_each(|kind| charter.set_sharing(kind))).unwrap();
+        let copy = Roster::verified(&net.roster.updates_since(&Versions::default())).unwrap();
+        assert_eq!((copy.rules().sharing, copy.charter().name(), copy.has_allowed_short()), (then, "local", true));
+    }
+    let old = net.roster.charter();
+    let mut long = Charter::first("é".repeat(50), old.roots.clone(), old.policy, old.delegate.key);
+    long.set_sharing(Short);
+    assert!(long.validate(None).is_ok() && long.sharing() == Short && long.name() == "é".repeat(41));
+}

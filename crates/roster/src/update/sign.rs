@@ -15,7 +15,7 @@ use crate::{
     Card, Enrolment, Epoch, Error, Identity, MAX_OFFICES, Member, NamedMailbox, OfficeEntry, OfficeId, PublicKey,
     Roster, Signer, Update,
 };
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::{OperatorId, SharingKind, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Roster {
@@ -51,10 +51,16 @@ impl Roster {
         self.sign_profile(identity, |profile| profile.mailbox = mailbox)
     }
 
+    /// An office's profile as it stands. Like any that is signed under short shares, it says that the office reads them.
+    pub fn sign_profile_again(&self, identity: &Identity) -> Result<Update, Error> {
+        self.sign_profile(identity, |_| {})
+    }
+
     pub(crate) fn sign_profile(&self, identity: &Identity, change: impl FnOnce(&mut Profile)) -> Result<Update, Error> {
         let held = self.offices.view.with_key(identity.public()).and_then(|office| self.profiles.get(OfficeId(office)));
         let mut profile = held.map(|held| held.view.clone()).unwrap_or_default();
         change(&mut profile);
+        profile.reads_short = profile.reads_short.or((self.rules().sharing == SharingKind::Short).then_some(true));
         self.sign_claim(identity, &self.profiles, profile.encode()).map(Kind::Profile).map(Update::new)
     }
 

@@ -9,6 +9,8 @@ pub(crate) enum Codec {
     Wide = 1,
     /// Over GF(2^8), so for at most 256 shares. It is faster, and needs no set-up.
     Narrow = 2,
+    /// The narrow code, over the fragments of [short shares](crate::short).
+    Short = 3,
 }
 
 impl Codec {
@@ -17,13 +19,16 @@ impl Codec {
     }
 
     pub fn from_id(id: u8) -> Result<Codec, Error> {
-        [Codec::Wide, Codec::Narrow].into_iter().find(|&codec| codec as u8 == id).ok_or(Error::UnknownCodec(id))
+        [Codec::Wide, Codec::Narrow, Codec::Short]
+            .into_iter()
+            .find(|&codec| codec as u8 == id)
+            .ok_or(Error::UnknownCodec(id))
     }
 
     pub fn max_shares(self) -> u16 {
         match self {
             Codec::Wide => MAX_SHARES,
-            Codec::Narrow => gf256::ORDER as u16,
+            Codec::Narrow | Codec::Short => gf256::ORDER as u16,
         }
     }
 
@@ -31,7 +36,7 @@ impl Codec {
     pub fn symbol_len(self) -> usize {
         match self {
             Codec::Wide => 2,
-            Codec::Narrow => 1,
+            Codec::Narrow | Codec::Short => 1,
         }
     }
 }

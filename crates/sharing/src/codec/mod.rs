@@ -18,19 +18,20 @@ use fearless_simd::Level;
 pub(crate) type Share<'a> = (u16, &'a [u8]);
 
 impl Codec {
-    /// Turns `z` fragments of key and then `k` of payload into `n` shares. A fragment that is short ends in zeros.
+    /// Turns `z + k` fragments into `n` shares. A fragment that is short ends in zeros.
     pub fn encode(self, threads: Threads, shape: &Shape, fragments: &[&[u8]]) -> Vec<u8> {
         band::fill(threads, shape, shape.n, |shares| match self {
             Codec::Wide => wide::encode(shape, fragments, shares),
-            Codec::Narrow => narrow::encode(Level::new(), fragments, shares),
+            Codec::Narrow | Codec::Short => narrow::encode(Level::new(), fragments, shares),
         })
     }
 
-    /// Turns exactly `z + k` shares of the right length, with rising indices below `n`, into the payload.
+    /// Turns exactly `z + k` shares of the right length, with rising indices below `n`, into the fragments
+    /// that hold payload.
     pub fn decode(self, threads: Threads, shape: &Shape, shares: &[Share]) -> Vec<u8> {
-        band::fill(threads, shape, shape.k, |payload| match self {
+        band::fill(threads, shape, shape.payload_fragments() as u16, |payload| match self {
             Codec::Wide => wide::decode(shape, shares, payload),
-            Codec::Narrow => narrow::decode(Level::new(), shape, shares, payload),
+            Codec::Narrow | Codec::Short => narrow::decode(Level::new(), shape, shares, payload),
         })
     }
 }

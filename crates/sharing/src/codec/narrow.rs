@@ -44,7 +44,7 @@ fn decode_strips<S: Simd>(simd: S, shape: &Shape, shares: &[Share], gaps: &Gaps,
             strip::load(simd, &bytes[column..], &mut rows[usize::from(index)]);
         }
         fft::interpolate(simd, rows, gaps.wanted);
-        store_strip::<S>(&rows[shape.z.into()..], column, &mut payload);
+        store_strip::<S>(&rows[shape.needed() - shape.payload_fragments()..], column, &mut payload);
     }
 }
 

@@ -1,7 +1,9 @@
 //! Stored messages are split again after an upgrade, and must give the very shares that were sent before it.
 //! If a vector here fails, do not change it: restore the old bytes, and give the new code a new codec id.
 
+use crate::short::short_shape;
 use crate::support::*;
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, UnboundCipherKey};
 use splitmesh_sharing::{Envelope, Error, Key, Shape, TagKey, join, payload_len, split};
 
 /// Codec, `(n, z, k)`, body length, and the start of the BLAKE3 of all the shares.
@@ -89,6 +91,29 @@ fn the_narrow_codec_matches_its_definition() {
         for (index, expected) in (0..).zip(shares_by_definition(&shape, &key, &[], &body)) {
             assert!(shares.get(index) == expected, "{shape:?}, share {index}");
         }
+    }
+}
+
+/// The key stream is made here block by block, and covers every byte but the key's shares.
+#[test]
+fn short_shares_match_their_definition() {
+    let mut random = Seeded::new("short definition");
+    for (counts, len) in [((5, 2, 2), 9000), ((45, 30, 1), 3), ((256, 48, 208), 9000)] {
+        let (shape, body) = (short_shape(counts, len), random.bytes(len));
+        let (key, share_len) = (random.bytes(32 * shape.needed()), shape.share_len as usize);
+        let mut stream =
+            Vec::from_iter((0..shape.needed() * share_len / 16 + 1).flat_map(|it| (it as u128).to_be_bytes()));
+        let cipher = UnboundCipherKey::new(&AES_256, &key[key.len() - 32..]).and_then(EncryptingKey::ecb).unwrap();
+        cipher.encrypt(&mut stream).unwrap();
+        let described = [&(len as u32).to_le_bytes()[..], &[0, 0], &body].concat();
+        let mut payload = [blake3::hash(&described).as_bytes(), &described[..]].concat();
+        payload.resize(shape.needed() * (share_len - 32), 0);
+        let parts = key.chunks(32).zip(payload.chunks(share_len - 32)).zip(stream.chunks(share_len));
+        let fragments = Vec::from_iter(parts.map(|((key, part), stream)| [key, &xor(part, &stream[32..])].concat()));
+        let (fragments, shares) =
+            (Vec::from_iter(fragments.iter().map(Vec::as_slice)), split_with(&shape, &key, &body));
+        assert_eq!(shape.codec, 3);
+        assert!((0..shape.n).all(|index| shares.get(index) == share_by_definition(&fragments, index)), "{shape:?}");
     }
 }
 

@@ -5,6 +5,7 @@ mod decoding;
 mod format;
 mod resumed;
 mod secrecy;
+mod short;
 mod support;
 mod tags;
 mod threads;

@@ -282,6 +282,7 @@ export default {
   /** @type {One} */ safeUpTo: (n) => `Safe up to ${n} shares`,
   worstCase: "Worst case",
   worstCaseIs: "The worst case is one whole operator and a set number of other relays, all spying together.",
+  restsOnCipher: "It went in short shares, so that holds only while nobody can break their encryption.",
   learnNothing: "Even they learn nothing.",
   learnPart: "They could learn part of this message.",
 };

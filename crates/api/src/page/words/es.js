@@ -279,6 +279,7 @@ export default {
   safeUpTo: (n) => `Seguro hasta ${n} fragmentos`,
   worstCase: "Peor caso",
   worstCaseIs: "El peor caso es un operador entero y un número fijado de otros repetidores, espiando juntos.",
+  restsOnCipher: "Viajó en fragmentos cortos, así que eso solo vale mientras nadie pueda romper su cifrado.",
   learnNothing: "Ni siquiera ellos averiguan nada.",
   learnPart: "Podrían conocer parte de este mensaje.",
 };

@@ -7,7 +7,7 @@ use crate::sim::events::{Nanos, SECOND};
 use crate::tap::Observation;
 use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
+use splitmesh_flow::{Ledger, OperatorId, Rules, SharingKind, Slot};
 use splitmesh_protocol::store::{Content, Keying};
 use splitmesh_protocol::wire::{Body, Frame, ShareFrame, Spend};
 use splitmesh_protocol::{Incarnation, MessageId, Office};
@@ -40,6 +40,7 @@ impl std::fmt::Display for SharingId {
 
 pub struct Sharing {
     ledger: Arc<Ledger>,
+    kind: SharingKind,
     /// The worst coalition, as its sender told its client.
     claimed: u16,
     /// The rules that its sender knew, or had to, when it last sent a share. Nothing can take back what went before.
@@ -158,7 +159,11 @@ impl Checker {
             self.note_left(message);
         }
         let rules = self.number_of(rules);
-        let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
+        let kind = keying.shape.kind();
+        if kind == SharingKind::Short {
+            self.count("short sharing");
+        }
+        let sharing = Sharing { ledger, kind, claimed, rules, in_record: None, frames: FxHashMap::default() };
         self.sharings.insert(id, sharing);
         content.into_iter().for_each(|content| self.note_first_shares(message, &keying, &content));
     }
@@ -171,6 +176,9 @@ impl Checker {
     }
 
     fn sent(&mut self, id: SharingId, part: Part, hash: u64, rules: &Rules) {
+        if self.sharings.get(&id).is_some_and(|sharing| sharing.kind > rules.sharing) {
+            self.breach(Promise::NeverWeaker, format_args!("a short share of {id} left under a policy of full shares"));
+        }
         let rules = self.number_of(rules);
         let Some(sharing) = self.sharings.get_mut(&id) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
@@ -208,9 +216,9 @@ impl Checker {
     }
 
     pub(super) fn record_sighting(&mut self, id: SharingId, relay: RelayRef, index: u16) {
-        let Some(Sharing { ledger, in_record, .. }) = self.sharings.get_mut(&id) else { return };
+        let Some(Sharing { ledger, kind, in_record, .. }) = self.sharings.get_mut(&id) else { return };
         let in_record = *in_record.get_or_insert_with(|| {
-            self.observed.sharing_of(id.message, id.keyed_by, id.rescue, [ledger.n(), ledger.z(), ledger.k()])
+            self.observed.sharing_of(id.message, id.keyed_by, id.rescue, (*kind, [ledger.n(), ledger.z(), ledger.k()]))
         });
         self.observed.see(in_record, relay, index);
     }

@@ -9,6 +9,7 @@ use crate::sim::{CrashPoint, Impairment, MachineFaults, Reader, Sim};
 use crate::workload::{Action, Jam, Node, Target};
 use anyhow::Result;
 use fastrand::Rng;
+use splitmesh_flow::SharingKind;
 use splitmesh_protocol::store::Progress;
 use splitmesh_roster::Update;
 use std::collections::BTreeSet;
@@ -143,6 +144,9 @@ impl Schedule {
     }
 
     pub fn play(&mut self, sim: &mut Sim) -> Result<()> {
+        if sim.options.deployment.sharing == SharingKind::Short && self.random.bool() {
+            self.faults.extend(std::iter::repeat_n::<Fault>(Self::change_sharing, 1 + self.faults.len() / 8));
+        }
         let undo_chance = [0.1, 0.3][self.random.usize(..2)];
         for _ in 0..self.random.usize(20..160) {
             match (self.random.f64(), self.random.choice(self.faults.clone())) {
@@ -482,6 +486,18 @@ impl Schedule {
         };
         self.updates.extend(update.clone());
         self.undos.extend(update.map(Box::new).map(Undo::HandOver));
+        Ok(())
+    }
+
+    /// Half the time the sender hears of it at once, with its mail in flight.
+    fn change_sharing(&mut self, sim: &mut Sim) -> Result<()> {
+        let is_short = sim.founded().roster.rules().sharing == SharingKind::Short;
+        let update = sim.set_sharing(if is_short { SharingKind::Full } else { SharingKind::Short })?;
+        if self.random.bool() {
+            sim.hand_over(Node::Office(FOCUS.0), &update);
+        }
+        self.updates.push(update.clone());
+        self.undos.push(Undo::HandOver(update.into()));
         Ok(())
     }
 

@@ -134,12 +134,12 @@ impl Partial {
     }
 
     fn payload_bytes(&self) -> usize {
-        usize::from(self.manifest.train.shape().k) * self.manifest.train.width()
+        self.manifest.train.payload_bytes()
     }
 
     /// What it takes of memory and scratch disk beyond its peak, since its stripes have come out of order.
     pub fn overrun(&self) -> usize {
-        let pieces = usize::from(self.manifest.train.shape().k);
+        let pieces = self.manifest.train.shape().payload_fragments();
         let stored = self.stripes().iter().enumerate().map(|(at, stripe)| match stripe {
             StripeState::Empty => 0,
             StripeState::Gathering(gathered) => gathered.bytes(),

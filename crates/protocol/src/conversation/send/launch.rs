@@ -14,7 +14,7 @@ use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Message, Reason};
 use crate::wire::{Control, Manifest};
 use crate::{QueueId, Stream, Time, Warning};
-use splitmesh_sharing::{Error, Priority};
+use splitmesh_sharing::{Error, Priority, SharingKind};
 
 impl Sender {
     /// Returns when it next has something to do unprompted.
@@ -31,6 +31,7 @@ impl Sender {
         self.wanted = None;
         self.assume_first_window(cx, path);
         self.hold_back(cx);
+        self.drop_transfers(|it| !path.links.allows(cx, it.manifest.train.shape().kind()));
         self.withdraw_lost_spares(cx);
         self.count_first_notes(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
@@ -50,7 +51,8 @@ impl Sender {
             queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
         }
         let (is_idle, kbit_s) = (may_launch && self.may_stock(cx), self.kbit_s(cx));
-        let idle = is_idle.then_some((path.links, kbit_s));
+        // Short shares have no key to send ahead.
+        let idle = (is_idle && path.links.kind(cx) == SharingKind::Full).then_some((path.links, kbit_s));
         let stock_due = self.stock.as_mut().map_or(Time::MAX, |stock| stock.step(cx, idle, &mut self.rng));
         let has_unsent = self.outbox.queues().iter().any(Queue::has_unsent);
         let train_due = if has_unsent { self.departures.next_at() } else { Time::MAX };
@@ -279,7 +281,9 @@ impl Sender {
 
     fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Vec<u64>>> {
         let queue = &self.outbox.queues()[at];
-        let Some(keying) = queue.next_keying(queue.ready.front()?) else { return Some(stored_plan(cx, queue)) };
+        let Some(keying) = queue.next_keying(queue.ready.front()?) else {
+            return Some(stored_plan(cx, path.links, queue));
+        };
         // A rescue spends none.
         let stock = self.stock.as_mut().filter(|_| keying == 0);
         let ahead = stock.map(|stock| stock.ahead(cx, path.links)).unwrap_or_default();
@@ -327,7 +331,8 @@ impl Sender {
         }
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
         let seqs = messages.iter().map(|message| message.seq).collect();
-        let stock = (new_keying == Some(0)).then(|| self.stock.get_or_insert_with(|| OwnStock::new(self.term).into()));
+        let may_spend = new_keying == Some(0) && plan.train.shape().kind() == SharingKind::Full;
+        let stock = may_spend.then(|| self.stock.get_or_insert_with(|| OwnStock::new(self.term).into()));
         let spent = stock.and_then(|stock| stock.spend(cx, &plan, self.transfers.is_empty()));
         let mut manifest = Manifest {
             incarnation: queue.id.incarnation,

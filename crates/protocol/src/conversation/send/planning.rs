@@ -10,7 +10,7 @@ use crate::pacer::{bytes_in, time_to_send};
 use crate::store::Message;
 use crate::wire::Manifest;
 use splitmesh_flow::{Ahead, Checked, End, Ledger, Planner, Request, Slot, wire_bytes};
-use splitmesh_sharing::{Envelope, Shape, Train, payload_len, signed_payload_len};
+use splitmesh_sharing::{Envelope, Shape, SharingKind, Train, payload_len, signed_payload_len};
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -80,8 +80,8 @@ fn longest_train(shapes: impl Iterator<Item = Shape>) -> Option<Train> {
 }
 
 /// For messages that were keyed before: those at the front that have the same ledger. If that cannot carry them under
-/// the present rules, their positions.
-pub(super) fn stored_plan(cx: &Context, queue: &Queue) -> Result<Plan, Vec<u64>> {
+/// the present rules, or to this recipient, their positions.
+pub(super) fn stored_plan(cx: &Context, theirs: &PeerLinks, queue: &Queue) -> Result<Plan, Vec<u64>> {
     let positions = |count| queue.ready.iter().take(count).map(|message| message.position).collect::<Vec<_>>();
     let first = queue.ready.front().and_then(|message| message.keying.as_ref()).ok_or_else(|| positions(1))?;
     let keyings = queue.ready.iter().map_while(|it| it.keying.as_ref().filter(|_| queue.next_keying(it).is_none()));
@@ -93,7 +93,7 @@ pub(super) fn stored_plan(cx: &Context, queue: &Queue) -> Result<Plan, Vec<u64>>
     let (ledger, shape, alike) = (&first.ledger, first.shape, keyings.take_while(is_alike));
     let train = longest_train(alike.clone().map(|keying| keying.shape));
     let train = train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k));
-    let checked = (**ledger).clone().check(cx.links.roster().rules()).ok();
+    let checked = (**ledger).clone().check(cx.links.roster().rules()).ok().filter(|_| theirs.allows(cx, shape.kind()));
     let (train, checked) = train.zip(checked).ok_or_else(|| positions(alike.count()))?;
     Ok(Plan { train, checked, stocked: 0 })
 }
@@ -181,23 +181,35 @@ impl Planning {
     }
 
     /// The fault may have been the recipient's, so no slot is shunned at the price of a wasteful plan.
-    fn find_ledger(
+    fn find_plan(
         &mut self,
         cx: &mut Context,
         theirs: &PeerLinks,
-        load: (usize, Option<u32>),
+        (lens, kbit_s): (&[usize], Option<u32>),
         (ahead, seed): (&Ahead, u64),
-    ) -> Option<(Checked, usize)> {
-        let plan = |planner: &mut Planner, request: &Request, loss| planner.plan_with_stock(request, loss, ahead);
+    ) -> Option<Plan> {
+        let (load, may_be_short) = ((lens.iter().sum(), kbit_s), theirs.kind(cx) == SharingKind::Short);
+        let propose = |planner: &mut Planner, request: &Request, loss| {
+            let short = may_be_short.then(|| planner.plan_short(request, loss, lens.len())).flatten();
+            short.map(|ledger| (ledger, (SharingKind::Short, 0))).or_else(|| {
+                let (ledger, stocked) = planner.plan_with_stock(request, loss, ahead)?;
+                Some((ledger, (SharingKind::Full, stocked)))
+            })
+        };
+        let plan_without = |cx: &mut Context, shunned: &[Slot]| {
+            let (checked, (kind, stocked)) = find_ledger(cx, theirs, load, (shunned, seed), propose)?;
+            let counts = [Ledger::n, Ledger::z, Ledger::k].map(|count| count(checked.ledger()));
+            let train = longest_train(lens.iter().map_while(|len| Shape::of_kind(kind, counts, *len).ok()))?;
+            Some(Plan { train, checked, stocked })
+        };
         let shunned = self.shunned.as_deref().filter(|(_, until)| cx.now < *until);
-        let wary =
-            shunned.and_then(|(slots, _)| find_ledger(cx, theirs, load, (slots, seed), plan)).filter(|(checked, _)| {
-                let copies = usize::from(checked.ledger().first_wave() / checked.ledger().k());
-                load.0 <= cx.tuning.small_message || copies < cx.tuning.wasteful_copies
-            });
+        let wary = shunned.and_then(|(slots, _)| plan_without(cx, slots)).filter(|plan| {
+            let copies = usize::from(plan.checked.ledger().first_wave()) / plan.train.shape().payload_fragments();
+            load.0 <= cx.tuning.small_message || copies < cx.tuning.wasteful_copies
+        });
         wary.or_else(|| {
             self.shunned = None;
-            find_ledger(cx, theirs, load, (&[], seed), plan).or_else(|| ask_for_links(cx, theirs))
+            plan_without(cx, &[]).or_else(|| ask_for_links(cx, theirs))
         })
     }
 
@@ -257,20 +269,14 @@ impl Planning {
         // Each byte holds up the mail for all others too, so a bulletin takes leaner plans than a lone message.
         let others = cx.room.recipients.saturating_sub(1).max(1) as u32;
         let kbit_s = kbit_s.into_iter().chain(cx.links.uplink().kbit_s().map(|kbit_s| kbit_s / others)).min();
-        let plan = self.find_ledger(cx, theirs, (total, kbit_s), (ahead, seed)).and_then(|(checked, stocked)| {
-            let ledger = checked.ledger();
-            let train =
-                longest_train(lens.iter().map_while(|len| Shape::new(ledger.n(), ledger.z(), ledger.k(), *len).ok()))?;
-            Some(Plan { train, checked, stocked })
-        });
-        let Some(plan) = plan else {
+        let Some(plan) = self.find_plan(cx, theirs, (&lens, kbit_s), (ahead, seed)) else {
             self.state = State::NoPlan(theirs.versions(cx.links).into());
             return None;
         };
         // A ledger is final, and links that are lost are usually on their way back. So a wasteful plan waits for them,
         // for as long as it would take to send.
         let shape = plan.train.shape();
-        let (copies, reports) = (usize::from(shape.n / shape.k), [cx.links.report(), &theirs.report]);
+        let (copies, reports) = (usize::from(shape.n) / shape.payload_fragments(), [cx.links.report(), &theirs.report]);
         let is_short = reports.iter().any(|report| report.is_short);
         // Shares are made whole, so one that would take most of the office's memory waits for as long as any may.
         let is_too_large = copies > 2 && plan.share_bytes() > cx.room.most_for_shares;

@@ -234,7 +234,7 @@ impl OwnStock {
 
     /// For a train that was just planned with [`Self::ahead`]. The columns are gone from here whatever becomes of it.
     pub fn spend(&mut self, cx: &Context, plan: &Plan, begins_burst: bool) -> Option<(Spend, Stock)> {
-        self.note_sent(cx, usize::from(plan.train.shape().k) * plan.train.width(), begins_burst);
+        self.note_sent(cx, plan.train.payload_bytes(), begins_burst);
         let (start, lanes) = (self.spent_below, self.permit.as_ref()?.lanes());
         let end = self.held.back()?.batch.end().min(start + plan.train.stock_columns() as u64);
         let row_of = |lane| lanes.iter().position(|it| it == lane).map(|row| row as u16);

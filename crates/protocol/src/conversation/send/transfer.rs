@@ -233,7 +233,7 @@ impl Transfer {
     }
 
     pub fn payload_bytes(&self) -> usize {
-        usize::from(self.manifest.train.shape().k) * self.manifest.train.width()
+        self.manifest.train.payload_bytes()
     }
 
     pub fn arrived_bytes(&self) -> usize {

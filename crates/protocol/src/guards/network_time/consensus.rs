@@ -68,8 +68,11 @@ mod tests {
             let (count, slots) = (rng.u16(3..13), rng.u16(34..50));
             // The first two operators have merged.
             let operator = |id: u16| (OperatorId(id), Operator { owner: OperatorId(id.max(1)), slots });
-            let rules =
-                Rules { policy: Policy { spies: 20, jammers: 6 }, operators: (0..count).map(operator).collect() };
+            let rules = Rules {
+                policy: Policy { spies: 20, jammers: 6 },
+                operators: (0..count).map(operator).collect(),
+                ..Rules::default()
+            };
             let lie = rng.choice([i64::MIN, -7_200_000, 7_200_000, i64::MAX]).unwrap();
             let all = (0..count).flat_map(|id| (0..slots).map(move |index| Slot { operator: OperatorId(id), index }));
             let clock = |(nth, slot)| (if nth < 2 * slots + 6 { lie } else { rng.i64(0..100) }, slot);

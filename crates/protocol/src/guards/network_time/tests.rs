@@ -6,7 +6,7 @@ const MINUTE: Time = Time::from_secs(60);
 const HOUR: Time = Time::from_secs(3600);
 
 fn rules() -> Rules {
-    Rules { policy: Policy { spies: 20, jammers: 6 }, operators: Default::default() }
+    Rules { policy: Policy { spies: 20, jammers: 6 }, ..Rules::default() }
 }
 
 fn note(time: &mut NetworkTime, now: Time, relays: std::ops::Range<u16>, clock: Duration) {

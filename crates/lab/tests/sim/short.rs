@@ -20,7 +20,7 @@ fn up_with(kind: SharingKind, workload: &Workload) -> Sim {
 fn choose(sim: &mut Sim, kind: SharingKind) {
     let update = sim.set_sharing(kind).unwrap();
     assert!(sim.hand_over(Node::Office(PUBLISHER), &update));
-    sim.run_for(seconds(5));
+    sim.run_for(seconds(1));
 }
 
 /// Notes and one large message are keyed, and none can arrive until the filter is lifted. Returns how many.
@@ -115,6 +115,7 @@ fn full_mail_goes_on_as_it_is_once_short_shares_are_chosen_and_strangers_learn_o
     sim.set_filter(None);
     assert_all_delivered(&mut sim, seconds(20));
     assert_eq!(short_and_rescues(&sim), [0, 0]);
+    sim.run_for(seconds(5));
     [RECIPIENT, PUBLISHER].into_iter().for_each(|to| _ = sim.send(SENDER, to, 100));
     assert_all_delivered(&mut sim, seconds(20));
     assert_eq!(short_and_rescues(&sim), [2, 0]);

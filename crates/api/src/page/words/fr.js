@@ -286,7 +286,8 @@ export default {
   safeUpTo: (n) => `Sûr jusqu’à ${n} fragments`,
   worstCase: "Pire cas",
   worstCaseIs: "Le pire cas : un opérateur entier et un nombre fixé d’autres relais qui espionnent ensemble.",
-  restsOnCipher: "Il a voyagé en fragments courts : cela ne vaut que tant que personne ne peut casser leur chiffrement.",
+  restsOnCipher:
+    "Il a voyagé en fragments courts : cela ne vaut que tant que personne ne peut casser leur chiffrement.",
   learnNothing: "Même eux n’apprennent rien.",
   learnPart: "Ils pourraient connaître une partie de ce message.",
 };

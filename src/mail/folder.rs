@@ -3,6 +3,7 @@
 mod handed;
 mod incoming;
 mod job;
+mod line;
 mod outgoing;
 mod writers;
 
@@ -48,7 +49,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _lock = take_charge(root).with_context(|| format!("cannot use {}", root.display()))?;
     let mut outgoing = outgoing::Outgoing::open(root, &args.channel)?;
     std::thread::scope(|scope| {
-        scope.spawn(|| repeat(&args.office, |client, _| incoming::save_all(client, root, &args.channel)));
+        scope.spawn(|| {
+            repeat(&args.office, |client, _| incoming::save_all(client, root, &args.channel).map(|()| PAUSE))
+        });
         repeat(&args.office, |client, troubles| {
             // A clean-up may have removed those that were empty.
             lay_out(root).unwrap_or_else(|error| troubles.push(error));
@@ -57,17 +60,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-/// Says each trouble once for as long as it lasts.
-fn repeat(office: &OfficeDir, mut round: impl FnMut(&Client, &mut Vec<anyhow::Error>) -> Result<()>) -> ! {
+/// Says each trouble once for as long as it lasts. A round gives the pause before the next.
+fn repeat(office: &OfficeDir, mut round: impl FnMut(&Client, &mut Vec<anyhow::Error>) -> Result<Duration>) -> ! {
     let mut said = BTreeSet::new();
     loop {
         let mut troubles = Vec::new();
         // Afresh, since the office's token may have been replaced.
         let outcome = Client::open(&office.dir).and_then(|client| round(&client, &mut troubles));
+        let pause = *outcome.as_ref().unwrap_or(&PAUSE);
         let lines = BTreeSet::from_iter(troubles.into_iter().chain(outcome.err()).map(|it| plain(&format!("{it:#}"))));
         lines.difference(&said).for_each(|line| remark!("splitmesh: {line}"));
         said = lines;
-        std::thread::sleep(PAUSE);
+        std::thread::sleep(pause);
     }
 }
 

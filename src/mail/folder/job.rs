@@ -66,6 +66,7 @@ impl Job {
         Ok(is_taken?.then_some(job))
     }
 
+    /// Those that are accepted come in about the order in which they were.
     pub fn all_in(root: &Path) -> Result<Vec<Self>> {
         let visible = |dir: &Path| -> Result<Vec<PathBuf>> {
             let all = fs::read_dir(dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
@@ -80,6 +81,7 @@ impl Job {
                 None => fs::remove_dir_all(dir)?,
             }
         }
+        jobs.sort_by_cached_key(|job| job.dir.metadata().and_then(|dir| dir.modified()).ok());
         Ok(jobs)
     }
 

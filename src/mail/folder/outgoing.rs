@@ -1,6 +1,8 @@
 //! Watches `out`, and makes a job of each file once its writer has finished.
 
+use super::PAUSE;
 use super::job::{self, Job};
+use super::line::Line;
 use super::writers::{self, Lease};
 use crate::client::Client;
 use crate::mail::steady::Version;
@@ -17,7 +19,7 @@ use std::time::{Duration, Instant};
 const QUIET: Duration = Duration::from_secs(5);
 /// How programs end the name of a file that they will rename.
 const UNFINISHED: [&str; 5] = [".tmp", ".part", ".partial", ".filepart", ".crdownload"];
-/// Of messages that are still on their way, so that a backlog for an office that is away costs little.
+/// Of messages that are still on their way, so that a backlog for an office that is away costs little. Offices share them.
 const LOOKS_IN_A_ROUND: usize = 100;
 
 pub struct Outgoing<'a> {
@@ -26,9 +28,8 @@ pub struct Outgoing<'a> {
     /// Since when each file in `out` has been as it is.
     seen: BTreeMap<PathBuf, (Version, Listing)>,
     listings: u64,
-    /// Later files for the same office stay in `out`, which keeps their order.
-    unaccepted: Vec<Job>,
-    accepted: VecDeque<Job>,
+    /// By office. Each has a turn at a time, so that a backlog for one holds up no other.
+    lines: BTreeMap<String, Line<Job>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,51 +41,80 @@ struct Listing {
 impl<'a> Outgoing<'a> {
     pub fn open(root: &'a Path, channel: &'a str) -> Result<Self> {
         writers::prepare()?;
-        let (accepted, unaccepted): (Vec<_>, _) = Job::all_in(root)?.into_iter().partition(Job::is_accepted);
-        Ok(Self { root, channel, seen: BTreeMap::new(), listings: 0, unaccepted, accepted: accepted.into() })
+        let mut lines = BTreeMap::<_, Line<Job>>::new();
+        for job in Job::all_in(root)? {
+            let line = lines.entry(job.recipient()).or_default();
+            if job.is_accepted() { line.sent.push(job) } else { line.unaccepted.push(job) }
+        }
+        Ok(Self { root, channel, seen: BTreeMap::new(), listings: 0, lines })
     }
 
-    pub fn round(&mut self, client: &Client, troubles: &mut Vec<Error>) -> Result<()> {
+    /// Gives the pause before the next round. One with much to do ends early, so that new files are seen meanwhile.
+    pub fn round(&mut self, client: &Client, troubles: &mut Vec<Error>) -> Result<Duration> {
+        let began = Instant::now();
         let quiet = self.quiet_files(troubles)?;
+        // Listing then takes no more than a third of the time, however many files wait.
+        let end = Instant::now() + PAUSE.max(2 * began.elapsed());
         // Files stay where they are while the office is down.
         client.stream("token", &[])?;
-        for job in std::mem::take(&mut self.unaccepted) {
-            self.advance(job, client, troubles);
-        }
-        let mut held_up = BTreeSet::from_iter(self.unaccepted.iter().map(Job::recipient));
-        for path in quiet {
-            if held_up.contains(&job::recipient_of(&path)) {
-                continue;
+        let mut lines = std::mem::take(&mut self.lines);
+        lines.values_mut().for_each(Line::begin_round);
+        quiet.into_iter().for_each(|path| lines.entry(job::recipient_of(&path)).or_default().due.push_back(path));
+        let looks = LOOKS_IN_A_ROUND.div_ceil(lines.len().max(1));
+        let mut turns = Vec::from_iter(lines.values_mut());
+        turns.sort_by_key(|line| line.last_turn);
+        let mut turns = VecDeque::from(turns);
+        while let Some(line) = turns.pop_front_if(|_| Instant::now() < end) {
+            line.last_turn = Some(Instant::now());
+            let has_sent = self.send_next(line, client, troubles);
+            let others = if has_sent { 0 } else { looks };
+            if line.sent.look(others, |job| self.advance(job, client, troubles)) || has_sent {
+                turns.push_back(line);
             }
-            let waits = |error: Error| error.context(format!("{} waits", path.display()));
-            match self.take(&path) {
-                Ok(job) => job.into_iter().for_each(|job| self.advance(job, client, troubles)),
-                Err(error) if error.is::<MayBeUnfinished>() => troubles.push(waits(error)),
-                Err(error) => {
-                    troubles.push(waits(error));
-                    held_up.insert(job::recipient_of(&path));
-                }
-            }
-            held_up.extend(self.unaccepted.last().map(Job::recipient));
         }
-        let mut due = std::mem::take(&mut self.accepted);
-        while self.accepted.len() < LOOKS_IN_A_ROUND
-            && let Some(job) = due.pop_front()
-        {
-            self.advance(job, client, troubles);
-        }
-        due.append(&mut self.accepted);
-        self.accepted = due;
-        Ok(())
+        let pause = if turns.is_empty() { PAUSE } else { Duration::ZERO };
+        lines.retain(|_, line| !line.is_empty());
+        self.lines = lines;
+        Ok(pause)
     }
 
-    fn advance(&mut self, mut job: Job, client: &Client, troubles: &mut Vec<Error>) {
-        match job.advance(client, self.channel, self.root) {
-            Ok(true) => return,
-            Ok(false) => {}
-            Err(error) => troubles.push(error.context(format!("{} waits", job.file.display()))),
+    /// Hands the office one file, and says whether there was one to try.
+    fn send_next(&self, line: &mut Line<Job>, client: &Client, troubles: &mut Vec<Error>) -> bool {
+        if line.is_held_up {
+            return false;
         }
-        if job.is_accepted() { self.accepted.push_back(job) } else { self.unaccepted.push(job) }
+        let Some(mut job) = line.unaccepted.pop().or_else(|| self.take_next(line, troubles)) else { return false };
+        match (self.advance(&mut job, client, troubles), job.is_accepted()) {
+            (true, _) => {}
+            (false, true) => line.sent.push(job),
+            (false, false) => {
+                line.unaccepted.push(job);
+                line.is_held_up = true;
+            }
+        }
+        true
+    }
+
+    fn take_next(&self, line: &mut Line<Job>, troubles: &mut Vec<Error>) -> Option<Job> {
+        while let Some(path) = line.due.pop_front_if(|_| !line.is_held_up) {
+            match self.take(&path) {
+                Ok(None) => {}
+                Ok(job) => return job,
+                Err(error) => {
+                    line.is_held_up = !error.is::<MayBeUnfinished>();
+                    troubles.push(error.context(format!("{} waits", path.display())));
+                }
+            }
+        }
+        None
+    }
+
+    /// Says whether the job has ended.
+    fn advance(&self, job: &mut Job, client: &Client, troubles: &mut Vec<Error>) -> bool {
+        job.advance(client, self.channel, self.root).unwrap_or_else(|error| {
+            troubles.push(error.context(format!("{} waits", job.file.display())));
+            false
+        })
     }
 
     /// Oldest first.

@@ -100,14 +100,14 @@ impl Author {
 impl AuthorsKey {
     /// Whether it answers for all the messages of a transfer.
     pub(crate) fn wrote(&self, manifest: &Manifest, messages: &[Unpacked]) -> bool {
-        let is_signed = |(seq, message): (&u64, &Unpacked)| {
-            let words = |hash| self.address.message(manifest.incarnation, *seq, hash);
-            message.signed.is_some_and(|(hash, signature)| self.signed(&words(hash), &signature))
-        };
-        match &manifest.waiver {
-            Some(waiver) => self.signed(&self.address.waiver(manifest), waiver),
-            None => manifest.seqs.iter().zip(messages).all(is_signed),
+        if let Some(waiver) = &manifest.waiver {
+            return self.signed(&self.address.waiver(manifest), waiver);
         }
+        let claim = |(seq, message): (&u64, &Unpacked)| {
+            message.signed.map(|(hash, signature)| (self.address.message(manifest.incarnation, *seq, hash), signature))
+        };
+        let claims: Option<Vec<_>> = manifest.seqs.iter().zip(messages).map(claim).collect();
+        claims.is_some_and(|claims| self.key.signed_all_mail(self.network, &claims))
     }
 
     pub(crate) fn signed_parcel(&self, hash: [u8; 32], signature: &Signature) -> bool {

@@ -78,6 +78,18 @@ impl PublicKey {
         self.signed(network, &Mail(words), ed25519_dalek::Signature::from_bytes(signature).into())
     }
 
+    /// As [`Self::signed_mail`] for each, in about a third of the time. Only this key's holder can make signatures on which
+    /// the two differ.
+    pub fn signed_all_mail<Words: Serialize>(&self, network: NetworkId, all: &[(Words, [u8; 64])]) -> bool {
+        if let [(words, signature)] = all {
+            return self.signed_mail(network, words, signature);
+        }
+        let hashes = Vec::from_iter(all.iter().map(|(words, _)| Mail(words).hash(network)));
+        let hashes = Vec::from_iter(hashes.iter().map(|hash| &hash[..]));
+        let signatures = Vec::from_iter(all.iter().map(|(_, it)| ed25519_dalek::Signature::from_bytes(it)));
+        self.point().is_some_and(|key| ed25519_dalek::verify_batch(&hashes, &signatures, &vec![key; all.len()]).is_ok())
+    }
+
     pub(crate) fn signed(&self, network: NetworkId, statement: &impl Statement, signature: Signature) -> bool {
         self.point().is_some_and(|key| key.verify_strict(&statement.hash(network), &signature.into()).is_ok())
     }

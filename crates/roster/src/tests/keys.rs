@@ -60,3 +60,23 @@ fn an_offices_site_is_the_delegates_word_whatever_its_card_says() {
     net.roster.apply_all(&net.roster.sign_offices(&net.delegate, [(OfficeId(0), moved)].into()).unwrap()).unwrap();
     assert_eq!(net.roster.office(OfficeId(0)).unwrap().card, Card { links: Some(7), ..card_at("Ituri") });
 }
+
+#[test]
+fn a_train_of_signatures_passes_only_if_each_does() {
+    let (network, author, other) = (NetworkId([7; 32]), identity(1), identity(2));
+    for count in [1, 2, 5] {
+        let sound = Vec::from_iter((0..count).map(|words: usize| (words, author.sign_mail(network, &words))));
+        let passes = |all: &[_]| author.public().signed_all_mail(network, all);
+        assert!(passes(&sound) && !other.public().signed_all_mail(network, &sound));
+        assert!(!PublicKey([0; 32]).signed_all_mail(network, &vec![(0, [0; 64]); count]));
+        for at in 0..count {
+            let flipped = |byte| std::array::from_fn(|nth| sound[at].1[nth] ^ u8::from(nth == byte));
+            for forged in [other.sign_mail(network, &at), author.sign_mail(network, &(at + 1)), flipped(0), flipped(32)]
+            {
+                let mut all = sound.clone();
+                all[at].1 = forged;
+                assert!(!passes(&all), "{at} of {count}");
+            }
+        }
+    }
+}

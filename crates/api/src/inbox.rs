@@ -48,6 +48,8 @@ use tokio::time::{Instant, timeout_at};
 const HEALING: Duration = Duration::from_secs(10);
 /// Rows read at a time in search of one of a part.
 const LOOK_AHEAD: usize = 64;
+/// After so many rows of other parts, it is quicker to look under each sender.
+const LEAP_AFTER: usize = 256;
 /// Where RFC 3339 ends.
 const YEAR_10000_MS: u64 = 253_402_300_800_000;
 /// The sender's content type and file name never reach a header, so a browser can only save the bytes.
@@ -202,36 +204,38 @@ impl Inbox {
 
     /// Moves `passed` over the messages of other senders and parts, so that a wait reads each of those once.
     async fn finds_any(&self, passed: &mut Option<u64>, arrived: u64) -> Result<bool> {
-        let asked = if self.selection.part.is_some() { LOOK_AHEAD } else { 1 };
-        let skips_senders = self.selection.from.is_some() && self.order == Order::Oldest;
+        let mut asked = if self.selection.part.is_some() { LOOK_AHEAD } else { 1 };
+        let skips_senders = !self.selection.is_of_all_senders() && self.order == Order::Oldest;
         loop {
-            let rows = self.of_all_parts(*passed, asked)?;
-            for row in &rows {
-                if self.selection.has(row.message.id.from, &row.channel) {
+            let Page { items, resume_after } = self.rows(*passed, asked)?;
+            match (items.first(), resume_after) {
+                (Some(first), _) => {
+                    *passed = skips_senders.then(|| first.message.order.saturating_sub(1)).max(*passed);
                     return Ok(true);
                 }
-                *passed = Some(row.message.order);
-            }
-            if rows.len() < asked {
-                *passed = skips_senders.then_some(arrived).max(*passed);
-                return Ok(false);
+                (None, None) => {
+                    *passed = skips_senders.then_some(arrived).max(*passed);
+                    return Ok(false);
+                }
+                (None, Some(_)) => (*passed, asked) = (resume_after, LEAP_AFTER),
             }
             tokio::task::yield_now().await;
         }
     }
 
     pub fn rows(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxRow>> {
-        let mut items = self.of_all_parts(after, asked)?;
-        let resume_after = listing::resume_after(&items, asked, |row| row.message.order);
-        items.retain(|row| self.selection.has(row.message.id.from, &row.channel));
-        Ok(Page { items, resume_after })
-    }
-
-    fn of_all_parts(&self, after: Option<u64>, limit: usize) -> Result<Vec<InboxRow>> {
-        let Selection { channels, from, .. } = &*self.selection;
+        let (reader, selection) = (self.api.office.reader(), &*self.selection);
         let newest_first = self.order == Order::Newest;
-        let filter = InboxFilter { channels: channels.as_deref(), from: *from, after, newest_first };
-        Ok(self.api.office.reader().list_inbox(filter, limit)?)
+        let filter = InboxFilter { channels: selection.channels.as_deref(), from: selection.from, after, newest_first };
+        let mut items = reader.list_inbox(filter, asked)?;
+        let resume_after = listing::resume_after(&items, asked, |row| row.message.order);
+        items.retain(|row| selection.has(row.message.id.from, &row.channel));
+        if !items.is_empty() || resume_after.is_none() || asked < LEAP_AFTER {
+            return Ok(Page { items, resume_after });
+        }
+        let first =
+            reader.first_in_inbox(InboxFilter { after: resume_after, ..filter }, |it| selection.has_sender(it))?;
+        Ok(Page { resume_after: first.as_ref().map(|row| row.message.order), items: first.into_iter().collect() })
     }
 }
 

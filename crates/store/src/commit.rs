@@ -42,6 +42,8 @@ pub struct Commit<'a> {
     pub(crate) cursors: BTreeMap<QueueId, Option<Cursor>>,
     /// Those in which a message has settled.
     pub(crate) spans: BTreeSet<u64>,
+    /// Those whose rows have changed, each with a bit for every stage that it has set.
+    pub(crate) restaged: BTreeMap<u64, u8>,
     pub(crate) history_changes: Vec<RowKey>,
     pub(crate) progressed: Vec<Progressed>,
     pub(crate) repeated_bodies: RepeatedBodies,
@@ -128,6 +130,7 @@ impl Store {
             usage: None,
             cursors: BTreeMap::new(),
             spans: BTreeSet::new(),
+            restaged: BTreeMap::new(),
             history_changes: Vec::new(),
             progressed: Vec::new(),
             repeated_bodies: RepeatedBodies::default(),
@@ -231,6 +234,7 @@ impl Commit<'_> {
         if let Some(doubt) = &self.store.doubt {
             return Err(doubt.error().into());
         }
+        mem::take(&mut self.restaged).into_iter().try_for_each(|(span, reached)| self.restage(span, reached))?;
         for span in mem::take(&mut self.spans) {
             if self.is_complete(span)? {
                 self.store.packing.add_complete(span);

@@ -68,7 +68,7 @@ pub const SCHEMA: Schema = Schema {
         "forgotten_early",
         "copies",
     ],
-    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE],
+    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE, SUMMARIES_TABLE],
 };
 
 const LIVE_TABLES: &str = "
@@ -82,13 +82,16 @@ const LIVE_TABLES: &str = "
     CREATE TABLE inbox (ord INTEGER PRIMARY KEY, conversation INTEGER, seq INTEGER, queue INTEGER, position INTEGER,
                         channel INTEGER, sender INTEGER, row BLOB, UNIQUE (conversation, seq, queue, position));
     CREATE INDEX inbox_by_channel ON inbox (channel);
-    CREATE INDEX inbox_by_channel_and_sender ON inbox (channel, sender);
+    CREATE INDEX inbox_by_sender ON inbox (sender, channel);
     CREATE TABLE records (key INTEGER PRIMARY KEY, row BLOB);
     CREATE TABLE documents (name INTEGER PRIMARY KEY, row BLOB);
 ";
 
 /// Empty but for a member's store.
 const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
+
+/// It is not among the schema's `tables`, since a copy of the store makes its own.
+const SUMMARIES_TABLE: &str = "CREATE TABLE summaries (span INTEGER PRIMARY KEY, stages INTEGER, marks BLOB);";
 
 const HISTORY_TABLES: &str = "
     CREATE TABLE keys (ord INTEGER PRIMARY KEY, prefix INTEGER, row BLOB);

@@ -2,6 +2,7 @@
 //!
 //! To find an id, `runs` gives the orders that its incarnation used, and `history_index` has each recipient's first message
 //! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
+//! In place of a recipient the index also has every other [`Mark`] of each block, by which a list finds its blocks.
 //!
 //! `pack` fills a `block`. Backups follow its `changes`, a member gets what it is `lacking` by another's `offer`, and
 //! `bad_pages` and `reindex` deal with damage.
@@ -17,16 +18,16 @@ mod reindex;
 pub use block::{Block, Settled};
 pub use changes::{RowKey, Table, Watcher, Watchers};
 pub use offer::Offer;
-pub use pack::index_rows;
 pub use reindex::reindex;
 
 use crate::database::{Database, misfiled};
+use crate::reader::filter::Mark;
 use crate::tables::rows::{SentRow, Stage};
 use crate::upkeep::prune::forgotten_until;
 use crate::{Error, Filter, Result};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_protocol::MessageId;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 /// More would pack little better, hold up commits for longer, and lose more to one flipped bit.
 pub const SPAN: u64 = 128;
@@ -130,40 +131,67 @@ fn search(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usi
     if !filter.may_pass_settled() {
         return Ok(found);
     }
-    let mut statement = db.prepare_cached(&spans_to_list(filter))?;
-    let values =
-        params![filter.to.map(|to| db.cipher.recipient_column(to)), within.start() / SPAN, within.end() / SPAN];
-    let (mut spans, mut last) = (statement.query_map(values, |row| row.get(0))?, None);
+    let mut wanted = filter.marks();
+    // A block that an earlier version lost is indexed only by its recipients.
+    wanted.retain(|group| !filter.needs_all || matches!(group[..], [Mark::To(_)]));
+    let columns = |group: &Vec<Mark>| group.iter().map(|mark| mark.column(&db.cipher)).collect();
+    let (wanted, mut left) =
+        (Vec::from_iter(wanted.iter().map(columns)), within.start() / SPAN..within.end() / SPAN + 1);
     while found.len() < limit
-        && let Some(span) = spans.next().transpose()?
+        && let Some(span) = next_span(db, filter, &wanted, left.clone())?
     {
-        if last.is_none_or(|last| if filter.newest_first { span < last } else { span > last }) {
-            last = Some(span);
-            let mut rows = match indexed_rows(db, span) {
-                Err(error @ Error::Lost(_)) if !filter.needs_all => {
-                    tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
-                    continue;
-                }
-                rows => rows?,
-            };
-            if filter.newest_first {
-                rows.reverse();
+        left = if filter.newest_first { left.start..span } else { span + 1..left.end };
+        let mut rows = match indexed_rows(db, span) {
+            Err(error @ Error::Lost(_)) if !filter.needs_all => {
+                tracing::warn!(%error, cursors = ?orders(span), "a list leaves out some settled messages");
+                continue;
             }
-            found.extend(rows.into_iter().filter(is_wanted).take(limit - found.len()));
+            rows => rows?,
+        };
+        if filter.newest_first {
+            rows.reverse();
         }
+        found.extend(rows.into_iter().filter(is_wanted).take(limit - found.len()));
     }
     Ok(found)
 }
 
-/// Takes the recipient and the lowest and highest span.
-fn spans_to_list(filter: Filter) -> String {
+/// The nearest block that has a mark of each group. The groups take turns to move it on, so the rarest sets the pace.
+fn next_span(db: &Database, filter: Filter, wanted: &[Vec<i64>], mut among: Range<u64>) -> Result<Option<u64>> {
+    if wanted.is_empty() {
+        return nearest_span(db, filter, None, &among);
+    }
+    let (mut candidate, mut agreeing) = (None, 0);
+    for group in wanted.iter().cycle() {
+        let mut nearest = None;
+        for mark in group {
+            nearest = nearest_span(db, filter, Some(*mark), &among)?
+                .into_iter()
+                .chain(nearest)
+                .reduce(|one, other| if filter.newest_first { one.max(other) } else { one.min(other) });
+        }
+        (agreeing, candidate) = (if nearest == candidate { agreeing + 1 } else { 1 }, nearest);
+        let Some(span) = candidate.filter(|_| agreeing < wanted.len()) else { break };
+        among = if filter.newest_first { among.start..span + 1 } else { span..among.end };
+    }
+    Ok(candidate)
+}
+
+fn nearest_span(db: &Database, filter: Filter, mark: Option<i64>, among: &Range<u64>) -> Result<Option<u64>> {
+    if among.is_empty() {
+        return Ok(None);
+    }
     let direction = if filter.newest_first { "DESC" } else { "ASC" };
     let blocks = if filter.stage.is_some_and(|stage| stage != Stage::Collected) { "uncollected" } else { "1" };
-    match filter.to {
+    let sql = match mark {
         None => format!("SELECT span FROM history WHERE {blocks} AND span BETWEEN ?2 AND ?3 ORDER BY span {direction}"),
         Some(_) => format!(
-            "SELECT span FROM history_index CROSS JOIN history ON span = ord / {SPAN} WHERE {blocks}
-             AND recipient = ?1 AND ord BETWEEN ?2 * {SPAN} AND ?3 * {SPAN} + ({SPAN} - 1) ORDER BY ord {direction}"
+            "SELECT span FROM history_index CROSS JOIN history ON span = ord / {SPAN}
+             WHERE recipient = ?1 AND ord BETWEEN ?2 * {SPAN} AND ?3 * {SPAN} + ({SPAN} - 1) ORDER BY ord {direction}"
         ),
-    }
+    };
+    let (first, last) = (among.start, among.end - 1);
+    let span = db.prepare_cached(&sql)?.query_row((mark, first, last), |row| row.get::<_, u64>(0)).optional()?;
+    // A tree that is out of order must not make a list go round for ever.
+    Ok(span.map(|span| span.clamp(first, last)))
 }

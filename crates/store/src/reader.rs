@@ -25,10 +25,10 @@ use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const MANY_CHANNELS: usize = 64;
 /// A millisecond's worth.
 const ORDERS_AT_ONCE: usize = 16_384;
 
@@ -193,14 +193,14 @@ impl Reader {
 
     pub fn list_sent(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
         let _snapshot = self.db.unchecked_transaction()?;
-        let mut rows = self.list_unpacked(filter, limit)?;
-        // A full page of those already ends the search.
-        let end = rows.last().filter(|_| rows.len() == limit).map(|row| row.order);
-        let highest = i64::MAX as u64;
-        let within = match (filter.after.map(|after| after.min(highest)), filter.newest_first) {
+        let highest = i64::MAX as u64 - 1;
+        let up_to = |end: Option<u64>| match (filter.after.map(|after| after.min(highest)), filter.newest_first) {
             (after, false) => after.map_or(0, |after| after + 1)..=end.unwrap_or(highest),
             (after, true) => end.unwrap_or(0)..=after.map_or(highest, |after| after.saturating_sub(1)),
         };
+        let mut rows = self.list_unpacked(filter, up_to(None), limit)?;
+        // A full page of those already ends the search.
+        let within = up_to(rows.last().filter(|_| rows.len() == limit).map(|row| row.order));
         rows.extend(history::list(&self.db, filter, within.clone(), limit)?);
         let page = first_page(rows, |row| row.order, filter.newest_first, limit);
         if filter.may_pass_settled() {
@@ -213,26 +213,29 @@ impl Reader {
         Ok(page)
     }
 
-    fn list_unpacked(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
-        let (beyond, direction, after) = paging(filter.after, filter.newest_first);
+    fn list_unpacked(&self, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
+        let (_, direction, _) = paging(None, filter.newest_first);
         let sql = format!(
-            "SELECT row FROM sent WHERE ord {beyond} ?1 AND (?2 IS NULL OR stage = ?2) AND (?3 IS NULL OR recipient = ?3)
-             ORDER BY ord {direction}"
+            "SELECT row FROM sent WHERE ord >= ?1 AND ord < ?2 AND (?3 IS NULL OR stage = ?3)
+             AND (?4 IS NULL OR recipient = ?4) ORDER BY ord {direction}"
         );
         let (cipher, mut found) = (&self.db.cipher, Vec::new());
         let mut statement = self.db.prepare_cached(&sql)?;
         let (stage, to) = (filter.stage.map(|stage| stage as u8), filter.to.map(|to| cipher.recipient_column(to)));
-        let mut rows = statement.query((after, stage, to))?;
         // Among the other pieces, a file's last stands only for itself. It may have no ledger yet.
         let view = |row: OutboxRow| if filter.with_parcels { Ok(row.into()) } else { self.db.view_of(row) };
-        while found.len() < limit
-            && let Some(columns) = rows.next()?
-        {
-            match cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT).and_then(view) {
-                Err(Error::Lost(_)) if !filter.needs_all => {}
-                row => found.extend(Some(row?).filter(|row| filter.passes(row))),
+        self.db.visit_likely_orders(filter, *within.start()..within.end() + 1, |orders| {
+            let mut rows = statement.query((orders.start, orders.end, stage, to))?;
+            while found.len() < limit
+                && let Some(columns) = rows.next()?
+            {
+                match cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT).and_then(view) {
+                    Err(Error::Lost(_)) if !filter.needs_all => {}
+                    row => found.extend(Some(row?).filter(|row| filter.passes(row))),
+                }
             }
-        }
+            Ok(if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
         Ok(found)
     }
 
@@ -290,25 +293,38 @@ impl Reader {
     }
 
     pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {
-        if let (Some(from), None) = (filter.from, filter.channels)
-            && let Some(rows) = self.seek_sender(from, filter, limit)?
-        {
-            return Ok(rows);
+        if let Some(from) = filter.from {
+            let _snapshot = self.db.unchecked_transaction()?;
+            return self.list_senders(&[self.db.cipher.sender_column(from)], filter, limit);
         }
         let (beyond, direction, after) = paging(filter.after, filter.newest_first);
         let channel = if filter.channels.is_some() { "AND channel = ?2" } else { "AND +channel IS NOT NULL" };
-        let sender = if filter.from.is_some() { "AND sender = ?3" } else { "" };
-        let sql =
-            format!("SELECT row FROM inbox WHERE ord {beyond} ?1 {channel} {sender} ORDER BY ord {direction} LIMIT ?4");
+        let sql = format!("SELECT row FROM inbox WHERE ord {beyond} ?1 {channel} ORDER BY ord {direction} LIMIT ?3");
         let (cipher, mut rows) = (&self.db.cipher, Vec::<InboxRow>::new());
-        let sender = filter.from.map(|from| cipher.sender_column(from));
         // One snapshot for all channels, or a cursor could pass a message that arrives between two of them.
         let _snapshot = filter.channels.map(|_| self.db.unchecked_transaction()).transpose()?;
         for channel in filter.channels.unwrap_or(&[None]) {
-            let values = params![after, cipher.channel_column(channel), sender, as_column(limit as u64)];
+            let values = params![after, cipher.channel_column(channel), as_column(limit as u64)];
             rows.extend(self.db.all(&sql, values, InboxRow::WHAT)?);
         }
         Ok(first_page(rows, |row| row.message.order, filter.newest_first, limit))
+    }
+
+    /// The first message of a list that is from a wanted sender. Its time goes by the senders, and not by their mail.
+    pub fn first_in_inbox(
+        &self,
+        filter: InboxFilter,
+        is_wanted: impl Fn(OfficeId) -> bool,
+    ) -> Result<Option<InboxRow>> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        let mut senders = Vec::new();
+        for sender in self.sender_columns()? {
+            let any =
+                self.db.all::<InboxRow>("SELECT row FROM inbox WHERE sender = ? LIMIT 1", [sender], InboxRow::WHAT)?;
+            let is_listed = |from| is_wanted(from) && filter.from.is_none_or(|only| only == from);
+            senders.extend(any.iter().any(|row| is_listed(row.message.id.from)).then_some(sender));
+        }
+        Ok(self.list_senders(&senders, filter, 1)?.pop())
     }
 
     /// Adds the orders of some listed messages to `orders`, channel by channel. It reads only an index.
@@ -325,44 +341,34 @@ impl Reader {
         })
     }
 
-    /// Reads no other sender's rows. The index is by channel first, so it gives up if those are many.
-    fn seek_sender(&self, from: OfficeId, filter: InboxFilter, limit: usize) -> Result<Option<Vec<InboxRow>>> {
-        let _snapshot = self.db.unchecked_transaction()?;
-        let (channels, mut orders) = (self.channel_columns(MANY_CHANNELS)?, Vec::new());
-        if channels.len() == MANY_CHANNELS {
-            return Ok(None);
-        }
+    /// Reads no other sender's rows. Call within a transaction.
+    fn list_senders(&self, senders: &[i64], filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {
         let (beyond, direction, after) = paging(filter.after, filter.newest_first);
         let sql = format!(
-            "SELECT ord FROM inbox WHERE channel = ? AND sender = ? AND ord {beyond} ? ORDER BY ord {direction} LIMIT ?"
+            "SELECT ord FROM inbox WHERE sender = ? AND channel = ? AND ord {beyond} ? ORDER BY ord {direction} LIMIT ?"
         );
-        for channel in channels {
-            let values = [channel, self.db.cipher.sender_column(from), after, as_column(limit as u64)];
-            orders.extend(self.db.numbers::<u64, Vec<_>>(&sql, values)?);
+        let columns = |channels: &[_]| Vec::from_iter(channels.iter().map(|it| self.db.cipher.channel_column(it)));
+        let (asked, mut orders) = (filter.channels.map(columns), Vec::new());
+        for &sender in senders {
+            for channel in asked.clone().map_or_else(|| self.channel_columns_of(sender), Ok)? {
+                orders.extend(self.db.numbers::<u64, Vec<_>>(&sql, [sender, channel, after, as_column(limit as u64)])?);
+            }
         }
         let mut rows = Vec::new();
         for order in first_page(orders, |order| *order, filter.newest_first, limit) {
             rows.extend(self.db.all::<InboxRow>("SELECT row FROM inbox WHERE ord = ?", [order], InboxRow::WHAT)?);
         }
-        Ok(Some(rows))
+        Ok(rows)
     }
 
     /// The oldest message of each sender in each channel, oldest first. It takes no longer for the messages behind those.
-    pub fn inbox_heads(&self, channels: Option<&[Option<String>]>) -> Result<Vec<InboxRow>> {
+    pub fn inbox_heads(&self) -> Result<Vec<InboxRow>> {
         let _snapshot = self.db.unchecked_transaction()?;
-        let columns = match channels {
-            Some(channels) => channels.iter().map(|channel| self.db.cipher.channel_column(channel)).collect(),
-            None => self.channel_columns(usize::MAX)?,
-        };
-        let sql = "SELECT row FROM inbox WHERE channel = ? AND sender >= ? ORDER BY sender, ord LIMIT 1";
-        let mut heads = Vec::new();
-        for channel in columns {
-            let mut sender = Some(i64::MIN);
-            while let Some(from) = sender
-                && let Some(head) = self.db.all::<InboxRow>(sql, [channel, from], InboxRow::WHAT)?.pop()
-            {
-                sender = self.db.cipher.sender_column(head.message.id.from).max(from).checked_add(1);
-                heads.push(head);
+        let sql = "SELECT row FROM inbox WHERE sender = ? AND channel = ? ORDER BY ord LIMIT 1";
+        let mut heads = Vec::<InboxRow>::new();
+        for sender in self.sender_columns()? {
+            for channel in self.channel_columns_of(sender)? {
+                heads.extend(self.db.all(sql, [sender, channel], InboxRow::WHAT)?);
             }
         }
         Ok(first_page(heads, |row| row.message.order, false, usize::MAX))
@@ -371,19 +377,25 @@ impl Reader {
     /// Oldest first.
     pub fn oldest_of_each_channel(&self) -> Result<Vec<InboxRow>> {
         let (sql, mut rows) = ("SELECT row FROM inbox WHERE channel = ? ORDER BY ord LIMIT 1", Vec::<InboxRow>::new());
-        for channel in self.channel_columns(usize::MAX)? {
+        for channel in self.distinct("SELECT channel FROM inbox WHERE channel >= ?2 ORDER BY channel", None)? {
             rows.extend(self.db.all(sql, [channel], InboxRow::WHAT)?);
         }
         Ok(first_page(rows, |row| row.message.order, false, usize::MAX))
     }
 
-    fn channel_columns(&self, most: usize) -> Result<Vec<i64>> {
-        let mut next =
-            self.db.prepare_cached("SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1")?;
-        let mut columns: Vec<i64> = Vec::new();
-        while columns.len() < most
-            && let Some(from) = columns.last().map_or(Some(i64::MIN), |last| last.checked_add(1))
-            && let Some(column) = next.query_row([from], |row| row.get::<_, i64>(0)).optional()?
+    fn sender_columns(&self) -> Result<Vec<i64>> {
+        self.distinct("SELECT sender FROM inbox WHERE sender >= ?2 ORDER BY sender", None)
+    }
+
+    fn channel_columns_of(&self, sender: i64) -> Result<Vec<i64>> {
+        self.distinct("SELECT channel FROM inbox WHERE sender = ?1 AND channel >= ?2 ORDER BY channel", Some(sender))
+    }
+
+    /// The values of an index's column, with one seek for each. `next` takes the column before it, and the least value.
+    fn distinct(&self, next: &str, before: Option<i64>) -> Result<Vec<i64>> {
+        let (mut next, mut columns) = (self.db.prepare_cached(next)?, Vec::<i64>::new());
+        while let Some(from) = columns.last().map_or(Some(i64::MIN), |last| last.checked_add(1))
+            && let Some(column) = next.query_row((before, from), |row| row.get::<_, i64>(0)).optional()?
         {
             columns.push(column.max(from));
         }

@@ -9,6 +9,7 @@ pub mod keys;
 mod leases;
 pub mod old_pieces;
 pub mod rows;
+mod summaries;
 pub mod times;
 
 use crate::content::bodies::{Extent, StoredContent, space};
@@ -240,6 +241,7 @@ impl Tables for Commit<'_> {
         } else {
             "UPDATE sent SET stage = ?, deadline = ?, row = ? WHERE ord = ?"
         };
+        *self.restaged.entry(order / SPAN).or_default() |= 1 << row.stage() as u8;
         row.changed = self.now;
         self.time_progress(&mut row)?;
         let sealed = self.store.db.cipher.seal(&row);

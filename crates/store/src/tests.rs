@@ -7,6 +7,7 @@ mod encryption;
 mod files;
 mod history;
 mod keeping;
+mod listing;
 mod model;
 mod old_history;
 mod pages;

@@ -220,12 +220,12 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     let filter = Filter {
         stage: query.state.map(stage),
         to,
+        authors: access.authors(),
         after,
         newest_first: query.order == Order::Newest,
         ..Filter::default()
     };
-    listing::respond("messages", Sent { api: api.0, access, filter, channels, state: query.state }, after, query.limit)
-        .await
+    listing::respond("messages", Sent { api: api.0, filter, channels, state: query.state }, after, query.limit).await
 }
 
 /// `after` is a message's cursor or its id. The cursor of one that a restore has undone starts the list again.
@@ -241,17 +241,16 @@ pub fn order_of(api: &Api, after: &str, row: impl FnOnce(MessageId) -> Result<Se
 
 struct Sent {
     api: Arc<Api>,
-    access: Access,
     filter: Filter<'static>,
     channels: Option<Vec<Channel>>,
     state: Option<State>,
 }
 
 impl Sent {
-    /// A filter may pass over the whole outbox and history for one page, so that is done off the API's thread.
+    /// Filters that each fit much of the mail may leave little between them, so that search is done off the API's thread.
     async fn rows(&self, filter: Filter<'static>, asked: usize) -> Result<Vec<SentRow>> {
         let (api, channels) = (&self.api, self.channels.clone());
-        if filter.stage.is_none() && filter.to.is_none() && channels.is_none() {
+        if filter.stage.is_none() && filter.to.is_none() && filter.authors.is_none() && channels.is_none() {
             return Ok(api.office.reader().list_sent(filter, asked)?);
         }
         let turn = api.searching.clone().lock_owned().await;
@@ -268,10 +267,8 @@ impl Source for Sent {
     type Item = Message;
 
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
-        let mut rows = self.rows(Filter { after, ..self.filter }, asked).await?;
+        let rows = self.rows(Filter { after, ..self.filter }, asked).await?;
         let resume_after = listing::resume_after(&rows, asked, |row| row.order);
-        // Not in the store's filter, where a token with little mail would have all the history read in one step.
-        rows.retain(|row| self.access.has_sent(row));
         let mut items = views(&self.api, &rows).await?;
         items.retain(|message| self.state.is_none_or(|wanted| wanted == message.state));
         Ok(Page { items, resume_after })

@@ -1,7 +1,7 @@
 //! What one store gives another of the old history that it [lacks](super::lacking).
 
-use super::pack::has_uncollected;
-use super::{SPAN, index_rows, orders, rows};
+use super::pack::{has_uncollected, index_rows};
+use super::{SPAN, orders, rows};
 use crate::database::{self, Database};
 use crate::tables::keys::hour_of;
 use crate::tables::rows::{Record, RecordKey};
@@ -88,18 +88,17 @@ impl Database {
         if rows.is_empty() {
             return Ok(None);
         }
-        let columns = |(to, order, seq)| [self.cipher.recipient_column(to), order as i64, seq as i64];
         let mut block = self.prepare_cached("SELECT row FROM history WHERE span = ?")?;
         Ok(Some(Span {
             state: State::Sound,
             block: block.query_row([number], |row| row.get(0))?,
             has_uncollected: has_uncollected(&rows),
-            index: index_rows(&rows).into_iter().map(columns).collect(),
+            index: index_rows(&self.cipher, &rows).into_iter().collect(),
             hours: rows.iter().map(|row| hour_of(row.changed)).collect(),
         }))
     }
 
-    /// The index cannot be searched by span, so this looks under each recipient.
+    /// The index cannot be searched by span, so this looks under each mark.
     fn index_of_lost(&self, span: u64) -> Result<Vec<[i64; 3]>> {
         let sql = "WITH RECURSIVE each(one) AS (
                        SELECT min(recipient) FROM history_index UNION ALL
@@ -152,9 +151,7 @@ impl Store {
                 hours.insert(this_hour);
                 index.is_empty().then(|| db.index_without_ids(number)).transpose()?;
             }
-            for row in index {
-                db.change("REPLACE INTO history_index VALUES (?, ?, ?)", row)?;
-            }
+            index.into_iter().try_for_each(|row| db.add_to_index(row))?;
             for hour in hours {
                 db.change("REPLACE INTO expiries VALUES (?, ?, ?)", (Expiring::Messages as u8, hour, number))?;
             }

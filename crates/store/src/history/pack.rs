@@ -1,13 +1,14 @@
 //! Moving messages from the tables `sent` and `ledgers` into their span's block.
 
 use super::{Block, SPAN, Settled, Table, orders};
+use crate::cipher::Cipher;
 use crate::database::{Database, blob, for_each};
 use crate::error::unless_damaged;
+use crate::reader::filter::Mark;
 use crate::tables::rows::{Filed, LastLedger, OutboxRow, SentRow, Stage, StoredKeying};
 use crate::{Commit, Result};
 use rusqlite::params;
 use splitmesh_protocol::Time;
-use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -41,7 +42,7 @@ impl Commit<'_> {
         }
         // A damaged block stays for someone to see, and later messages of its span stay beside it.
         let Some(mut messages) = unless_damaged(super::messages(&self.store.db, span))? else { return Ok(false) };
-        let indexed = index(&messages);
+        let indexed = index(&self.store.db.cipher, &messages);
         let (mut added, mut ledger_users, mut last_ledger) = (Vec::new(), BTreeMap::new(), LastLedger::default());
         for row in rows {
             for sharing in row.keying.iter().flat_map(StoredKeying::sharings) {
@@ -57,6 +58,7 @@ impl Commit<'_> {
                 self.execute("UPDATE ledgers SET users = users - ?2 WHERE number = ?1", gone)?;
             }
         }
+        self.restaged.entry(span).or_default();
         self.totals.packed += added.len() as u64;
         self.schedule_expiry(span, added.iter().map(|message| message.row.changed))?;
         messages.append(&mut added);
@@ -83,7 +85,8 @@ impl Commit<'_> {
             kept = super::messages(&self.store.db, span)?;
             kept.retain(|message| stays(&message.row));
         }
-        self.replace_block(span, &index_rows(&rows), &kept)?;
+        let indexed = index_rows(&self.store.db.cipher, &rows);
+        self.replace_block(span, &indexed, &kept)?;
         self.execute("DELETE FROM runs WHERE last < coalesce((SELECT min(span) FROM history) * ?, last + 1)", [SPAN])?;
         Ok((rows.len() - kept.len()) as u64)
     }
@@ -103,14 +106,11 @@ impl Commit<'_> {
     }
 
     fn replace_block(&mut self, span: u64, indexed: &Index, messages: &[Settled]) -> Result<()> {
-        let wanted = index(messages);
-        let cipher = self.store.db.cipher.clone();
-        for &(to, order, _) in indexed.difference(&wanted) {
-            self.delete_history_row(Table::Index, &[cipher.recipient_column(to), order as i64])?;
-        }
-        for &(to, order, seq) in wanted.difference(indexed) {
-            self.note_history_row(Table::Index, &[cipher.recipient_column(to), order as i64]);
-            self.store.db.index_block(to, order, seq)?;
+        let wanted = index(&self.store.db.cipher, messages);
+        indexed.difference(&wanted).try_for_each(|row| self.delete_history_row(Table::Index, &row[..2]))?;
+        for row in wanted.difference(indexed) {
+            self.note_history_row(Table::Index, &row[..2]);
+            self.store.db.add_to_index(*row)?;
         }
         self.delete_history_row(Table::Blocks, &[span as i64])?;
         if !messages.is_empty() {
@@ -121,8 +121,8 @@ impl Commit<'_> {
     }
 }
 
-/// A block's rows in `history_index`: recipient, order and number.
-type Index = BTreeSet<(OfficeId, u64, u64)>;
+/// A block's rows in `history_index`.
+type Index = BTreeSet<[i64; 3]>;
 
 impl Database {
     /// `rows` are in their order.
@@ -142,9 +142,12 @@ impl Database {
         self.change("REPLACE INTO history VALUES (?, ?, ?)", params![span, uncollected, block]).map(drop)
     }
 
-    pub fn index_block(&self, to: OfficeId, order: u64, seq: u64) -> Result<()> {
-        let values = (self.cipher.recipient_column(to), order, seq);
-        self.change("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", values).map(drop)
+    pub fn add_to_index(&self, row: [i64; 3]) -> Result<()> {
+        self.change("REPLACE INTO history_index VALUES (?, ?, ?)", row).map(drop)
+    }
+
+    pub fn index_block(&self, rows: &[SentRow]) -> Result<()> {
+        index_rows(&self.cipher, rows).into_iter().try_for_each(|row| self.add_to_index(row))
     }
 }
 
@@ -152,14 +155,20 @@ pub(super) fn has_uncollected<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -
     rows.into_iter().any(|row| Stage::from(row.progress) != Stage::Collected)
 }
 
-fn index(messages: &[Settled]) -> Index {
-    index_rows(messages.iter().map(|message| &message.row))
+fn index(cipher: &Cipher, messages: &[Settled]) -> Index {
+    index_rows(cipher, messages.iter().map(|message| &message.row))
 }
 
-pub fn index_rows<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -> Index {
-    let mut firsts = BTreeMap::new();
-    for SentRow { id, order, .. } in rows {
-        firsts.entry((id.to, id.incarnation)).or_insert((id.to, *order, id.seq));
+/// A recipient has the order and number of its first message of each incarnation. Any other mark has the span's last order.
+pub fn index_rows<'a>(cipher: &Cipher, rows: impl IntoIterator<Item = &'a SentRow>) -> Index {
+    let mut places = BTreeMap::new();
+    for row @ SentRow { id, order, .. } in rows {
+        for mark in Mark::all_of(row) {
+            match mark {
+                Mark::To(_) => places.entry((mark, Some(id.incarnation))).or_insert((*order, id.seq)),
+                _ => places.entry((mark, None)).or_insert((*orders(order / SPAN).end(), 0)),
+            };
+        }
     }
-    firsts.into_values().collect()
+    places.into_iter().map(|((mark, _), (order, seq))| [mark.column(cipher), order as i64, seq as i64]).collect()
 }

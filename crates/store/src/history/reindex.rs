@@ -2,7 +2,7 @@
 //! one that was read without checksums may have it wrong.
 
 use super::pack::has_uncollected;
-use super::{SPAN, WHAT, index_rows, rows};
+use super::{SPAN, WHAT, rows};
 use crate::Result;
 use crate::database::{Database, blob, for_each};
 use crate::error::unless_damaged;
@@ -24,7 +24,7 @@ pub fn reindex(db: &Database) -> Result<()> {
     db.execute(&format!("DELETE FROM runs WHERE ? AND NOT EXISTS ({lost})"), [is_whole])?;
     for span in spans {
         let rows = unless_damaged(rows(db, span))?.unwrap_or_default();
-        index_rows(&rows).into_iter().try_for_each(|(to, order, seq)| db.index_block(to, order, seq))?;
+        db.index_block(&rows)?;
         known += if rows.is_empty() { SPAN } else { rows.len() as u64 };
         db.note_runs(rows.iter())?;
         let uncollected = rows.is_empty() || has_uncollected(&rows);

@@ -5,7 +5,7 @@ use crate::cipher::DiskKey;
 use crate::content::bad_sectors::insist;
 use crate::content::bodies::BodyFile;
 use crate::database::{self, Database, blob, for_each};
-use crate::history::{self, Block};
+use crate::history::Block;
 use crate::recover::{read_live_rows, scan};
 use crate::repair::{self, Opener};
 use crate::replica::group_log;
@@ -105,9 +105,7 @@ fn copy_history(old: &Database, new: &NewStore) -> Result<()> {
     for_each_sound(old, "SELECT row, span, uncollected FROM history", |block: Block, columns| {
         let values = (block.span, columns.get::<_, bool>(2)?, new.db.cipher.seal(&block));
         new.db.change("INSERT INTO history VALUES (?, ?, ?)", values)?;
-        history::index_rows(&block.rows().unwrap_or_default())
-            .into_iter()
-            .try_for_each(|(to, order, seq)| new.db.index_block(to, order, seq))
+        new.db.index_block(&block.rows().unwrap_or_default())
     })?;
     // The others stay damaged, or an audit would pass without them.
     for_each(old, "SELECT span FROM history", [], |columns| {

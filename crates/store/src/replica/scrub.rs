@@ -21,7 +21,7 @@ pub struct Scrub(Option<(usize, i64)>);
 
 impl Database {
     pub(crate) fn check_tables_except(&self, left_out: &[&str]) -> Result<()> {
-        let mut tables = database::SCHEMA.tables.iter().filter(|table| !left_out.contains(table));
+        let mut tables = database::SCHEMA.tables.iter().chain(&["summaries"]).filter(|table| !left_out.contains(table));
         tables.try_for_each(|table| database::check(self, &format!("quick_check({table})")))
     }
 }

@@ -22,7 +22,7 @@ fn no_content_key_channel_or_correspondent_is_on_the_disk_or_in_a_backup() {
     let received = MessageId { from: peer, incarnation: Incarnation(0x1122_3344_5566_7788), ..incoming(0) };
     apply(&mut store, [key(sent.id), key(packed), settle(packed), delivery(received, secret.clone())]);
     pass(&mut store, 13 * HOUR);
-    assert_eq!(count(&store, "history_index"), 1);
+    assert_eq!(count(&store, "history_index"), 5, "one for each mark");
     let mut backup = Vec::new();
     store.backups().write(&mut backup).unwrap();
 

@@ -147,7 +147,7 @@ fn a_file_is_listed_only_once_it_is_whole_and_is_collected_whole() {
         let all = reader.list_inbox(InboxFilter::default(), 9).unwrap();
         assert_eq!(reader.list_inbox(InboxFilter { channels, ..Default::default() }, 9).unwrap().len(), all.len());
         assert_eq!(
-            (reader.inbox_heads(None).unwrap().len(), store.totals.header.inbox_entries() as usize),
+            (reader.inbox_heads().unwrap().len(), store.totals.header.inbox_entries() as usize),
             (all.len(), all.len())
         );
         all

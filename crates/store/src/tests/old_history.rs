@@ -71,7 +71,7 @@ fn a_member_that_lacks_old_history_answers_rightly_or_not_at_all() {
     let (_dir, source, sent) = aged();
     let (dir, mut taker) = new_member(&source);
     assert_eq!(Vec::from_iter(taker.db.lacking().unwrap().iter()), [0..2, 3..6]);
-    assert_eq!([count(&taker, "history"), count(&taker, "history_index")], [3, 3]);
+    assert_eq!([count(&taker, "history"), count(&taker, "history_index")], [3, 3 * 5]);
     assert_eq!(refused_repeats(&mut taker, &[&sent[800..], &[sent[STRAGGLER]]].concat()), 0);
     assert!(sent[800..].iter().all(|&id| taker.reader().unwrap().sent(id).unwrap().is_some()));
     let mut left = usize::MAX;
@@ -155,7 +155,8 @@ fn lengthen(store: &mut Store, spans: u64) {
         for (message, order) in messages.iter_mut().zip(crate::history::orders(span)) {
             let id = MessageId { to: OfficeId((order * 7919 % 3000) as _), seq: order / 3000, ..message.row.id };
             (message.row.id, message.row.order) = (id, order);
-            commit.store.db.index_block(id.to, order, id.seq).unwrap();
+            let db = &commit.store.db;
+            db.add_to_index([db.cipher.recipient_column(id.to), order as i64, id.seq as i64]).unwrap();
         }
         commit.store.db.put_block(span, &messages).unwrap();
         commit.execute("INSERT INTO expiries VALUES (?, 1, ?)", (prune::Expiring::Messages as u8, span)).unwrap();

@@ -33,8 +33,7 @@ fn the_inbox_is_listed_by_channel_and_sender_in_either_order() {
     assert!(numbers(reader.list_inbox(InboxFilter { channels: Some(&[]), ..all }, 3)).is_empty());
 
     collect(&mut store, &[incoming(0)]);
-    assert_eq!(numbers(reader.inbox_heads(None)), [1, 2, 3, 4, 5, 6]);
-    assert_eq!(numbers(reader.inbox_heads(Some(&two))), [2, 3, 5, 6]);
+    assert_eq!(numbers(reader.inbox_heads()), [1, 2, 3, 4, 5, 6]);
 }
 
 #[test]

@@ -194,7 +194,8 @@ impl Copy<'_> {
             self.new.db.change("INSERT INTO history VALUES (?, ?, ?)", values).map(drop)
         })?;
         for_each(self.old, "SELECT * FROM history_index", [], |columns| {
-            self.new.db.index_block(OfficeId(columns.get(0)?), columns.get(1)?, columns.get(2)?)
+            let to = self.new.db.cipher.recipient_column(OfficeId(columns.get(0)?));
+            self.new.db.add_to_index([to, columns.get(1)?, columns.get(2)?])
         })?;
         self.new.copy_plain_tables(self.old)
     }

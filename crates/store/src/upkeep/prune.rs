@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// Spans that one step of a sweep looks at, so that no client waits long behind it.
 const SWEEP_STEP: usize = 16;
+/// So many spans without a summary start a step. A list reads them in about a millisecond.
+const UNSUMMARISED_SPANS: u64 = 4;
 /// Spans beyond these are left to the next sweep.
 const MOST_COMPLETE_SPANS: usize = 10_000;
 /// One stall of the disk must not make a long step, or a long pause.
@@ -41,6 +43,8 @@ pub struct Packing {
     /// An hourly sweep finds the others. This is the order that it has reached.
     sweep: Option<u64>,
     next_sweep: Time,
+    /// The spans below this have their summaries.
+    summarised: u64,
     next_warning: Time,
     /// How long the last step waited for the disk, if it was beside commits that finish early.
     pub disk_wait: Time,
@@ -56,7 +60,11 @@ impl Packing {
 
 impl Store {
     pub fn has_spans_to_pack(&self) -> bool {
-        !self.packing.complete.is_empty()
+        !self.packing.complete.is_empty() || self.packing.summarised + UNSUMMARISED_SPANS <= self.full_spans()
+    }
+
+    fn full_spans(&self) -> u64 {
+        self.totals.header.accepted / SPAN
     }
 
     /// Stores the running time, packs or forgets a span by `now`, and says if there may be more to do. On a slow disk it
@@ -68,6 +76,7 @@ impl Store {
         while has_more && clock.now() < until {
             has_more = commit.prune_span(now)?;
         }
+        has_more |= commit.summarise_next()?;
         if commit.now >= commit.totals.running_time + TIME_UNSTORED || commit.has_unstored_lapse() {
             commit.keep_time();
         }
@@ -95,7 +104,7 @@ impl Commit<'_> {
             return self.pack_if_due(span, now).map(|_| true);
         }
         if packing.sweep.is_none() && packing.next_sweep <= now {
-            (packing.sweep, packing.next_sweep) = (Some(0), now + HOUR);
+            (packing.sweep, packing.next_sweep, packing.summarised) = (Some(0), now + HOUR, 0);
         }
         for _ in 0..SWEEP_STEP {
             let Some(span) = self.next_to_sweep()? else { return Ok(false) };
@@ -106,10 +115,28 @@ impl Commit<'_> {
         Ok(true)
     }
 
+    /// Says if there may be more. A span that fails waits for the next sweep.
+    fn summarise_next(&mut self) -> Result<bool> {
+        let end = self.store.full_spans();
+        for _ in 0..SWEEP_STEP {
+            let from = std::mem::replace(&mut self.store.packing.summarised, end);
+            let Some(span) = self.span_with_rows_from(from * SPAN)?.filter(|span| *span < end) else {
+                return Ok(false);
+            };
+            self.store.packing.summarised = span + 1;
+            self.summarise(span)?;
+        }
+        Ok(true)
+    }
+
+    fn span_with_rows_from(&self, order: u64) -> Result<Option<u64>> {
+        let mut next = self.store.db.prepare_cached("SELECT min(ord) FROM sent WHERE ord >= ?")?;
+        Ok(next.query_row([order], |row| row.get::<_, Option<u64>>(0))?.map(|order| order / SPAN))
+    }
+
     fn next_to_sweep(&mut self) -> Result<Option<u64>> {
         let Some(from) = self.store.packing.sweep.take() else { return Ok(None) };
-        let mut next = self.store.db.prepare_cached("SELECT min(ord) FROM sent WHERE ord >= ?")?;
-        let span = next.query_row([from], |row| row.get::<_, Option<u64>>(0))?.map(|order| order / SPAN);
+        let span = self.span_with_rows_from(from)?;
         self.store.packing.sweep = span.map(|span| history::orders(span).end() + 1);
         Ok(span)
     }

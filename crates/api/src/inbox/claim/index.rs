@@ -156,7 +156,7 @@ impl Index {
     fn read_afresh(&mut self, api: &Api) -> Result<Receiver<Vec<Change>>> {
         let (events, reader) = (api.office.signals.inbox_events.subscribe(), api.office.reader());
         self.arrived = reader.totals()?.header.received;
-        let heads = reader.inbox_heads(None)?.into_iter().map(|row| (row.message.order, queue_of(row)));
+        let heads = reader.inbox_heads()?.into_iter().map(|row| (row.message.order, queue_of(row)));
         let of_queue = |(key, lease)| if let LeaseKey::Queue(queue) = key { Some((queue, lease)) } else { None };
         let leases: Vec<_> = reader.leases()?.into_iter().filter_map(of_queue).collect();
         // One of them may have been granted to another try of a claim that waits.

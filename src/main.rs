@@ -110,6 +110,7 @@ enum Command {
 
 impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
+        splitmesh_node::net::keep_look_ups_static();
         if !matches!(self, Self::Demo | Self::Up(_) | Self::Office(_) | Self::Relay(_) | Self::Guard(_)) {
             end_on_signals()?;
         }

@@ -8,6 +8,7 @@ mod readers;
 mod relays;
 mod remote;
 mod roster;
+mod way_out;
 
 use crate::client::{Client, has_tried_its_links};
 use crate::manage::member::{Credentials, Survey};
@@ -93,15 +94,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     let status = answer.as_ref().ok();
     // Read after the wait: a revoked office may only now have learnt so.
     let roster = folder.roster()?;
-    let prober = Prober::new(Proxy::choose(settings.proxy.as_deref())?)?;
-    let way_out = match prober.examine(&roster, true) {
-        // The office's environment may name another proxy than this command's.
-        tried if tried.problem.is_some() && settings.proxy.is_none() && status.is_some_and(|it| it.office.can_send) => {
-            let detail = format!("{}. The office still has links, by a proxy of its own or from before", tried.detail);
-            Finding { problem: None, warning: tried.problem.map(str::to_owned), detail, ..tried }
-        }
-        tried => tried,
-    };
+    let way_out = way_out::examine(folder, &settings, &roster, status)?;
     let survey = Credentials::of(folder)?.map(|credentials| Survey::take(&credentials));
     let mut findings = vec![
         machine::secrets(folder)?,
@@ -111,8 +104,8 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
             .unwrap_or_else(|| machine::office_process(folder, &settings, &answer)),
         roster::key(&roster, key, status.map(|status| &status.office)),
         roster::fleet(&roster),
-        way_out,
     ];
+    findings.extend(way_out);
     findings.extend(survey.iter().flat_map(|survey| members::examine(folder, survey)));
     findings.extend(machine::tls(folder, &settings, status));
     findings.extend(examine_roster(&roster, status));

@@ -152,6 +152,10 @@ fn show_office(status: &Status) -> Result<()> {
     say!("memory  {} of {}", HumanBytes(office.memory_bytes as u64), HumanBytes(office.memory_budget_bytes as u64));
     let (month, bytes) = (plain(&status.traffic.month), status.traffic.this_month);
     say!("links   {} sent and {} received in {month}", HumanBytes(bytes.sent_bytes), HumanBytes(bytes.received_bytes));
+    for gateway in &status.gateways {
+        let failure = gateway.failure.as_ref().map(|failure| format!("; failing: {}", plain(failure)));
+        say!("gateway {}, {}{}", plain(&gateway.url), count(gateway.links, "link"), failure.unwrap_or_default());
+    }
     if let Some(budget) = describe::budget(&status.traffic) {
         say!("budget  {budget}");
     }

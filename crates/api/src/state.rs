@@ -19,6 +19,7 @@ pub struct Api {
     pub settings: splitmesh_node::settings::OfficeSettings,
     pub doctor: Option<crate::Doctor>,
     pub traffic: Arc<Traffic>,
+    pub proxy: splitmesh_node::net::Proxy,
     pub busy: splitmesh_node::metrics::BusyMeter,
     pub tokens: Arc<Tokens>,
     pub founding: tokio::sync::Mutex<()>,

@@ -400,6 +400,8 @@ pub struct Status {
     /// `None` for a plain office.
     pub group: Option<GroupStatus>,
     pub traffic: splitmesh_node::traffic::TrafficStatus,
+    #[serde(default)]
+    pub gateways: Vec<splitmesh_node::net::GatewayStatus>,
     /// Why changes to the roster are in force but not on disk.
     pub roster_error: Option<String>,
     pub warnings: Vec<WarningCount>,

@@ -9,9 +9,12 @@
 //! ```
 
 mod alarm;
+mod attempt;
 mod borrowing;
 mod call;
+mod cover;
 mod dialler;
+mod gateway;
 mod gathering;
 mod handover;
 mod link;
@@ -25,6 +28,8 @@ mod proxy;
 mod resolver;
 mod roster_writer;
 mod session;
+mod standings;
+mod stream;
 mod tcp;
 mod threads;
 mod tls;
@@ -37,7 +42,8 @@ pub use member_connector::member_connector;
 pub use meter::{ByteCounts, Meter, Metered};
 pub use notices::Notices;
 pub use probe::{ProbeError, probe};
-pub use proxy::Proxy;
+pub use proxy::{GatewayStatus, Proxy, ProxySetting};
+pub use resolver::keep_look_ups_static;
 pub use splitmesh_store::Clock;
 pub use tcp::Tcp;
 pub use threads::LinkThreads;

@@ -1,12 +1,12 @@
 //! What a node's `settings.toml` may say. Unknown keys and impossible values are refused.
 
-use crate::net::Proxy;
+use crate::net::{Proxy, ProxySetting};
 use crate::traffic::MonthlyBudget;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 pub trait Settings: Serialize + DeserializeOwned {
@@ -74,8 +74,10 @@ pub struct OfficeSettings {
     pub monthly_budget_mb: Option<u64>,
     /// The last part of that, which only urgent mail and the links' upkeep may spend.
     pub monthly_reserve_mb: Option<u64>,
-    /// The URL of an HTTP or SOCKS5 proxy, or "none". Without it, the environment decides.
-    pub proxy: Option<String>,
+    /// The URL of an HTTPS, HTTP or SOCKS5 proxy, a list of them, or "none". Without it, the environment decides.
+    pub proxy: Option<ProxySetting>,
+    /// A PEM file, found from the office's folder. `https://` gateways are trusted by it, and not by the system's authorities.
+    pub proxy_ca: Option<PathBuf>,
     /// The always-on office that holds mail and receipts for this one while it is away.
     pub mailbox: Option<String>,
     /// What this office holds for each one that it is the mailbox of.
@@ -152,6 +154,7 @@ impl Default for OfficeSettings {
             monthly_budget_mb: None,
             monthly_reserve_mb: None,
             proxy: None,
+            proxy_ca: None,
             mailbox: None,
             mailbox_mb_per_office: 1024,
             memory_mb: 40,
@@ -182,6 +185,10 @@ impl OfficeSettings {
         if let Some(ApiPort::At(address)) = self.api { Some(address) } else { None }
     }
 
+    pub fn way_out(&self, folder: &Path) -> Result<Proxy> {
+        Proxy::choose(self.proxy.as_ref(), self.proxy_ca.as_ref().map(|file| folder.join(file)).as_deref())
+    }
+
     pub fn monthly_budget(&self) -> Option<MonthlyBudget> {
         self.monthly_budget_mb.map(|budget_mb| MonthlyBudget::new(budget_mb, self.monthly_reserve_mb))
     }
@@ -208,7 +215,7 @@ impl Settings for OfficeSettings {
                 reserve_bytes >> 20
             );
         }
-        self.proxy.as_deref().map(Proxy::from_setting).transpose()?;
+        self.proxy.as_ref().map(ProxySetting::check).transpose()?;
         self.mailbox
             .as_deref()
             .map(splitmesh_roster::check_name)
@@ -257,7 +264,8 @@ mod tests {
     fn settings_survive_being_written_and_read() {
         for (links, api) in [(None, "none"), (Some(120), "[::1]:7480")] {
             let api = Some(api.parse().unwrap());
-            let settings = OfficeSettings { api, links, uplink_kbit_s: Some(384), ..OfficeSettings::default() };
+            let proxy = ProxySetting::of(vec!["https://a".into(), "https://b".into()]);
+            let settings = OfficeSettings { api, links, proxy, uplink_kbit_s: Some(384), ..OfficeSettings::default() };
             assert_eq!(OfficeSettings::parse(&toml::to_string(&settings).unwrap()).unwrap(), settings);
         }
         assert_eq!(OfficeSettings::parse("").unwrap(), OfficeSettings::default());
@@ -280,6 +288,8 @@ mod tests {
             "mailbox_mb_per_office = 0",
             "tls_key = \"api.key\"",
             "proxy = \"ftp://gate\"",
+            "proxy = []",
+            "proxy = [443]",
         ] {
             let error = OfficeSettings::parse(text).unwrap_err().to_string();
             assert!(error.contains(text.split(' ').next().unwrap()), "{text}: {error}");

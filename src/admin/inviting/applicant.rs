@@ -8,13 +8,15 @@ use serde::{Deserialize, Serialize};
 use splitmesh_api::{Right, Scope};
 use splitmesh_invitation::{Answer, Application, Code, Filed, Invitation, Pin, Refusal, Request, Welcome, encode};
 use splitmesh_node::folder::{Folder, KeyPlace, Secret};
-use splitmesh_node::net::Proxy;
+use splitmesh_node::net::{Proxy, ProxySetting};
 use splitmesh_node::settings::{ApiPort, OfficeSettings};
 use splitmesh_roster::{Identity, Member, Roster};
 use std::path::PathBuf;
 
 const LONGEST_ANSWER: u64 = 4096;
 pub const FIRST_USER: &str = "staff";
+/// In the office's folder, where its own user can read it.
+const PROXY_CA: &str = "proxy-ca.pem";
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot reach the agency's reception at {0}")]
@@ -42,11 +44,20 @@ pub enum Stage {
     Finished,
 }
 
+/// What goes into the office's settings, in place of what they have.
+#[derive(Default)]
+pub struct Choices {
+    pub proxy: Option<ProxySetting>,
+    pub proxy_ca: Option<PathBuf>,
+    pub api: Option<ApiPort>,
+}
+
 pub struct Applicant {
     pub folder: Folder,
     invitation: Invitation,
-    proxy: Option<String>,
-    api: Option<ApiPort>,
+    choices: Choices,
+    proxy: Proxy,
+    are_gateways_saved: bool,
     code: Option<Code>,
 }
 
@@ -57,10 +68,11 @@ pub struct Membership {
 }
 
 impl Applicant {
-    /// `proxy` and `api` go into the office's settings.
-    pub fn new(folder: Folder, invitation: Invitation, proxy: Option<String>, api: Option<ApiPort>) -> Result<Self> {
-        let applicant = Self { folder, invitation, proxy, api, code: None };
-        Proxy::choose(applicant.settings()?.proxy.as_deref())?;
+    pub fn new(folder: Folder, invitation: Invitation, mut choices: Choices) -> Result<Self> {
+        choices.proxy_ca = choices.proxy_ca.map(std::path::absolute).transpose()?;
+        let mut applicant =
+            Self { folder, invitation, choices, proxy: Proxy::default(), are_gateways_saved: false, code: None };
+        applicant.proxy = applicant.settings()?.way_out(applicant.folder.path())?;
         Ok(applicant)
     }
 
@@ -71,8 +83,18 @@ impl Applicant {
     fn settings(&self) -> Result<OfficeSettings> {
         let own = self.folder.settings_path().exists().then(|| self.folder.settings()).transpose()?;
         let own: OfficeSettings = own.unwrap_or_default();
-        let api = self.api.or(own.api).or(Some(ApiPort::NoneOfItsOwn));
-        Ok(OfficeSettings { api, proxy: self.proxy.clone().or(own.proxy.clone()), ..own })
+        let Choices { proxy, proxy_ca, api } = &self.choices;
+        let api = api.or(own.api).or(Some(ApiPort::NoneOfItsOwn));
+        let (proxy, proxy_ca) = (proxy.clone().or(own.proxy.clone()), proxy_ca.clone().or(own.proxy_ca.clone()));
+        Ok(OfficeSettings { api, proxy, proxy_ca, ..own })
+    }
+
+    fn save_settings(&self, mut settings: OfficeSettings) -> Result<()> {
+        if let Some(given) = &self.choices.proxy_ca {
+            let copy = self.folder.path().join(settings.proxy_ca.insert(PROXY_CA.into()));
+            splitmesh_durable::replace(&copy, splitmesh_durable::Access::Private, &std::fs::read(given)?)?;
+        }
+        self.folder.replace_settings(&settings)
     }
 
     fn note(&self, is_finished: bool) -> Result<()> {
@@ -106,6 +128,11 @@ impl Applicant {
         if progress.is_none_or(|it| it.invitation != self.invitation.key().to_string()) {
             self.note(false)?;
         }
+        // A join that is repeated without them must not go out bare.
+        if self.proxy.is_covered() && !self.are_gateways_saved {
+            self.save_settings(self.settings()?)?;
+            self.are_gateways_saved = true;
+        }
         if let Reply::ApplyTo(card) = answer {
             let filed = Filed { ticket: application.ticket(), sealed: application.seal(&card)? };
             answer = self.ask(&Request::Apply(filed), Some(&application))?;
@@ -138,10 +165,9 @@ impl Applicant {
     }
 
     fn ask(&self, request: &Request, application: Option<&Application>) -> Result<Reply> {
-        let (Invitation { address, pin, .. }, proxy) =
-            (&self.invitation, Proxy::choose(self.settings()?.proxy.as_deref())?);
+        let Invitation { address, pin, .. } = &self.invitation;
         let exchange = || {
-            let mut call = call_reception(&self.invitation.identity(), address, &proxy, Role::Applicant)?;
+            let mut call = call_reception(&self.invitation.identity(), address, &self.proxy, Role::Applicant)?;
             call.send(&encode(request))?;
             let answer: Result<Answer, Refusal> = postcard::from_bytes(&call.receive(LONGEST_ANSWER)?)?;
             call.allow(TRANSFER_TIME);
@@ -175,7 +201,7 @@ impl Applicant {
         let own = self.settings()?;
         let mailbox = welcome.mailbox.and_then(|id| roster.office(id)).map(|office| office.name.clone());
         let links = roster.office(id).map_or(own.links, |office| office.card.links);
-        folder.replace_settings(&OfficeSettings { links, mailbox: mailbox.or(own.mailbox.clone()), ..own })?;
+        self.save_settings(OfficeSettings { links, mailbox: mailbox.or(own.mailbox.clone()), ..own })?;
         if !folder.data_path().join(splitmesh_store::FIRST_STORE_MARK).exists() && !folder.token_path().exists() {
             folder.prepare_first_store()?;
         }

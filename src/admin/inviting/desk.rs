@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use splitmesh_invitation::{Application, DelegateRequest, Filed, MOST_APPLICATIONS, Refusal, encode};
-use splitmesh_node::net::Proxy;
+use splitmesh_node::net::{Proxy, ProxySetting};
 use splitmesh_roster::{Identity, PublicKey, Roster, check_address};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -48,7 +48,7 @@ pub struct Desk {
 /// Safe to repeat, and all that a new reception at the same address needs.
 pub fn name_reception(ReceptionArgs { dir, address, proxy }: ReceptionArgs) -> Result<Report> {
     check_address(&address)?;
-    Proxy::choose(proxy.as_deref())?;
+    way_out(&proxy)?;
     let desk = Desk::open_with(&dir, Some(Place { address: address.clone(), proxy }))?;
     desk.post()?;
     desk.save()?;
@@ -56,6 +56,10 @@ pub fn name_reception(ReceptionArgs { dir, address, proxy }: ReceptionArgs) -> R
         format!("The reception at {address} answers, and invitations name it."),
         json!({ "address": address }),
     ))
+}
+
+fn way_out(url: &Option<String>) -> Result<Proxy> {
+    Proxy::choose(url.clone().map(ProxySetting::One).as_ref(), None)
 }
 
 impl Desk {
@@ -92,7 +96,7 @@ impl Desk {
     fn visit<T>(&self, errand: impl FnOnce(&mut Call) -> Result<T>) -> Result<T> {
         let Place { address, proxy } = &self.book.reception;
         let visit = || {
-            let mut call = call_reception(&self.identity, address, &Proxy::choose(proxy.as_deref())?, Role::Delegate)?;
+            let mut call = call_reception(&self.identity, address, &way_out(proxy)?, Role::Delegate)?;
             postcard::from_bytes::<Result<(), Refusal>>(&call.receive(2)?)??;
             errand(&mut call)
         };

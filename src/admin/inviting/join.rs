@@ -1,6 +1,6 @@
 //! `splitmesh join`.
 
-use super::applicant::{Applicant, FIRST_USER, Membership, Stage, may_pass};
+use super::applicant::{Applicant, Choices, FIRST_USER, Membership, Stage, may_pass};
 use crate::admin::Report;
 use crate::admin::key::{self, LockChoice};
 use crate::output::{self, plain, say};
@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use splitmesh_invitation::{BadLine, Invitation};
 use splitmesh_node::folder::Folder;
+use splitmesh_node::net::ProxySetting;
 use splitmesh_node::settings::ApiPort;
 use std::io::{BufRead, IsTerminal, Read, stdin};
 use std::path::PathBuf;
@@ -27,9 +28,12 @@ pub struct Args {
     /// The first user, whose personal link is printed [default: staff, and for a successor nobody]
     #[arg(long, value_name = "NAME")]
     user: Option<String>,
-    /// The proxy for this and for the office's links, or "none" [default: as HTTPS_PROXY says]
+    /// The proxy for this and for the office's links, or "none". Repeat it for several gateways [default: as HTTPS_PROXY says]
     #[arg(long, value_name = "URL")]
-    proxy: Option<String>,
+    proxy: Vec<String>,
+    /// A PEM file by which to trust https:// gateways. The office keeps a copy [default: the system's authorities]
+    #[arg(long, value_name = "FILE", value_hint = clap::ValueHint::FilePath)]
+    proxy_ca: Option<PathBuf>,
     /// A port of its own for the API and the staff page, such as 127.0.0.1:7480. The package holds a safer one
     #[arg(long, value_name = "ADDRESS")]
     api: Option<ApiPort>,
@@ -48,7 +52,8 @@ pub fn pause_after(waited: Duration) -> Duration {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.user.as_deref().map(splitmesh_api::check_token_name).transpose()?;
-    let mut applicant = Applicant::new(Folder::at(&args.dir), read_invitation()?, args.proxy, args.api)?;
+    let choices = Choices { proxy: ProxySetting::of(args.proxy), proxy_ca: args.proxy_ca, api: args.api };
+    let mut applicant = Applicant::new(Folder::at(&args.dir), read_invitation()?, choices)?;
     let (began, mut lock, mut is_shown, mut last_said) = (Instant::now(), Some(args.lock), false, String::new());
     let is_repeat = loop {
         match applicant.advance() {

@@ -1,11 +1,12 @@
 //! The first-run page's side in the office: it joins with an invitation, and takes the passphrase at each start.
 
-use super::applicant::{Applicant, FIRST_USER, Membership, Stage, Unreachable, may_pass};
+use super::applicant::{Applicant, Choices, FIRST_USER, Membership, Stage, Unreachable, may_pass};
 use anyhow::{Context, Result};
 use splitmesh_api::porch::{self, Form, Host, Step};
 use splitmesh_invitation::{BadLine, Invitation, Refusal};
 use splitmesh_node::folder::{Folder, KeyPlace, Secret};
 use splitmesh_node::http::passed;
+use splitmesh_node::net::ProxySetting;
 use splitmesh_node::restart;
 use splitmesh_node::settings::OfficeSettings;
 use std::path::Path;
@@ -24,10 +25,16 @@ struct Porch {
 }
 
 struct Visit {
-    entered: (Invitation, Option<String>),
+    entered: (Invitation, Option<ProxySetting>),
     applicant: Applicant,
     /// The first user's, until her page has shown that it has it.
     token: Option<String>,
+}
+
+/// Several gateways are pasted with spaces between, and perhaps commas. A lone proxy's password may have spaces.
+fn urls_in(text: &str) -> Vec<String> {
+    let words = Vec::from_iter(text.split_whitespace().map(|word| word.trim_end_matches(',').to_owned()));
+    if words.iter().all(|word| word.contains("://")) { words } else { vec![text.to_owned()] }
 }
 
 /// Serves the page for as long as the office could not start.
@@ -66,11 +73,12 @@ impl Porch {
         let Some(line) = form.invitation else { return Ok(Step::Invitation) };
         let user = form.user.unwrap_or_else(|| FIRST_USER.into());
         splitmesh_api::check_token_name(&user)?;
-        let entered = (line.parse()?, form.proxy);
+        let entered = (line.parse()?, form.proxy.and_then(|text| ProxySetting::of(urls_in(&text))));
         let visit = match &mut self.visit {
             Some(visit) if visit.entered == entered => visit,
             other => {
-                let applicant = Applicant::new(self.folder.clone(), entered.0.clone(), entered.1.clone(), None)?;
+                let choices = Choices { proxy: entered.1.clone(), ..Choices::default() };
+                let applicant = Applicant::new(self.folder.clone(), entered.0.clone(), choices)?;
                 other.insert(Visit { entered, applicant, token: None })
             }
         };

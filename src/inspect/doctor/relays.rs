@@ -5,6 +5,7 @@ use crate::inspect::plan::small_message_cost;
 use crate::output::{count, some_of};
 use crate::parallel;
 use anyhow::Result;
+use parking_lot::Mutex;
 use splitmesh_flow::End;
 use splitmesh_flow::Slot;
 use splitmesh_node::net::{ProbeError, Proxy, TunnelError, probe};
@@ -25,6 +26,7 @@ const LOGINS_AT_ONCE: usize = 3;
 pub enum Fault {
     NoProxy,
     ProxyGarbled,
+    ProxyTls,
     ProxyRefusal,
     ProxyLogin,
     NoName,
@@ -37,18 +39,25 @@ pub enum Fault {
 impl Fault {
     /// The problem's name, what was seen, and what to do.
     fn describe(self) -> (&'static str, &'static str, &'static str) {
-        let check_proxy = "Check the proxy's address and kind (http or socks5), in `proxy` in settings.toml.";
+        let check_proxy = "Check the proxy's address and kind (https, http or socks5), in `proxy` in settings.toml.";
         match self {
-            Self::NoProxy => {
-                ("proxy_unreachable", "could not be tried, since the proxy takes no connection", check_proxy)
-            }
+            Self::NoProxy => (
+                "proxy_unreachable",
+                "could not be tried, since the proxy takes no connection, or is silent",
+                check_proxy,
+            ),
             Self::ProxyGarbled => {
                 ("proxy_unreachable", "could not be tried, since the proxy speaks another protocol", check_proxy)
             }
+            Self::ProxyTls => (
+                "proxy_certificate",
+                "could not be tried, since TLS with the gateway fails",
+                "Check `proxy_ca` in settings.toml, the gateway's certificate, and this machine's clock.",
+            ),
             Self::ProxyLogin => (
                 "proxy_login",
                 "could not be tried, since the proxy wants another user and password",
-                "Write them into `proxy` in settings.toml, after its http:// or socks5://, as USER:PASSWORD@HOST:PORT.",
+                "Write them into `proxy` in settings.toml, after its https://, http:// or socks5://, as USER:PASSWORD@HOST:PORT.",
             ),
             Self::ProxyRefusal => (
                 "proxy_refused",
@@ -87,6 +96,8 @@ impl Fault {
 pub struct Prober {
     stranger: Identity,
     proxy: Proxy,
+    /// The last error of each kind.
+    words: Mutex<BTreeMap<Fault, String>>,
 }
 
 struct Probed<'a> {
@@ -98,22 +109,28 @@ struct Probed<'a> {
 
 impl Prober {
     pub fn new(proxy: Proxy) -> Result<Self> {
-        Ok(Self { stranger: Identity::generate()?, proxy })
+        Ok(Self { stranger: Identity::generate()?, proxy, words: Mutex::default() })
     }
 
     pub fn fault_at(&self, address: &str, expected: PublicKey) -> Option<Fault> {
-        Some(match probe(&self.stranger, address, &self.proxy, TIMEOUT) {
+        let outcome = probe(&self.stranger, address, &self.proxy, TIMEOUT);
+        let words = outcome.as_ref().err().map(ToString::to_string);
+        let fault = match outcome {
             Ok(key) if key == expected => return None,
             Ok(_) => Fault::WrongKey,
             Err(error) if error.is_other_version() => Fault::OtherVersion,
             Err(ProbeError::ProxyUnreachable(_)) => Fault::NoProxy,
             Err(ProbeError::Proxy(TunnelError::Garbled)) => Fault::ProxyGarbled,
+            Err(ProbeError::Proxy(TunnelError::Tls(_))) => Fault::ProxyTls,
+            Err(ProbeError::NoGateway(_)) => Fault::ProxyRefusal,
             Err(ProbeError::Proxy(TunnelError::Credentials)) => Fault::ProxyLogin,
             Err(ProbeError::Proxy(TunnelError::Refused(_))) => Fault::ProxyRefusal,
             Err(ProbeError::Resolve(_)) => Fault::NoName,
             Err(ProbeError::Connect(_)) => Fault::NoConnection,
             Err(ProbeError::Silent(_) | ProbeError::Tls(_)) => Fault::NoTls,
-        })
+        };
+        self.words.lock().extend(words.map(|words| (fault, words)));
+        Some(fault)
     }
 
     fn try_relay<'a>(&self, relay: &'a RelayEntry) -> Result<&'a str, Fault> {
@@ -125,20 +142,15 @@ impl Prober {
         Err(farthest)
     }
 
-    /// Takes each operator's relays in turn.
     fn try_sample<'a>(&self, roster: &'a Roster) -> Vec<Probed<'a>> {
-        let banned = roster.banned();
-        let relays: Vec<_> = roster.relays().filter(|(slot, _)| !banned.contains(slot)).collect();
-        let operators: Vec<_> = relays.chunk_by(|a, b| a.0.operator == b.0.operator).collect();
-        let in_turn = (0..PROBES).flat_map(|turn| operators.iter().filter_map(move |own| own.get(turn)));
-        let sample: Vec<_> = in_turn.take(PROBES).collect();
+        let sample = sample(roster);
         let mut outcomes = self.try_login(&Vec::from_iter(sample.iter().map(|(_, relay)| *relay)));
         let is_refused = outcomes.contains(&Err(Fault::ProxyLogin))
             && outcomes.iter().all(|outcome| outcome.is_err_and(|fault| fault <= Fault::ProxyLogin));
-        outcomes.extend(parallel::map(&sample[outcomes.len()..], PROBES_AT_ONCE, |&&(_, relay)| {
+        outcomes.extend(parallel::map(&sample[outcomes.len()..], PROBES_AT_ONCE, |&(_, relay)| {
             if is_refused { Err(Fault::ProxyLogin) } else { self.try_relay(relay) }
         }));
-        sample.into_iter().zip(outcomes).map(|(&(slot, relay), outcome)| Probed { slot, relay, outcome }).collect()
+        sample.into_iter().zip(outcomes).map(|((slot, relay), outcome)| Probed { slot, relay, outcome }).collect()
     }
 
     /// Tries the first relays, until a proxy shows what it makes of the login. It may forbid a relay without looking.
@@ -152,6 +164,18 @@ impl Prober {
             outcomes.extend(parallel::map(few, LOGINS_AT_ONCE, |relay| self.try_relay(relay)));
         }
         outcomes
+    }
+
+    /// For a prober with one gateway. A warning unless that opens a tunnel to one of the first relays.
+    pub fn examine_gateway(&self, roster: &Roster) -> Finding {
+        let outcomes = self.try_login(&Vec::from_iter(sample(roster).into_iter().map(|(_, relay)| relay)));
+        let url = self.proxy.describe().unwrap_or_default();
+        let faults = outcomes.into_iter().map(|outcome| outcome.err().filter(|fault| *fault <= Fault::ProxyLogin));
+        let Some(fault) = faults.collect::<Option<Vec<_>>>().and_then(|faults| faults.into_iter().max()) else {
+            return Finding::good("gateway", format!("{url} reaches relays"));
+        };
+        let (code, _, advice) = fault.describe();
+        Finding::warning("gateway", code, format!("{url} fails: {}", self.words.lock()[&fault]), advice)
     }
 
     /// Some relays are always down. That is a problem only if none answers or, for a node that `needs_a_plan`, if
@@ -202,6 +226,15 @@ impl Prober {
         }
         detail
     }
+}
+
+/// Takes each operator's relays in turn.
+fn sample(roster: &Roster) -> Vec<(Slot, &RelayEntry)> {
+    let banned = roster.banned();
+    let relays: Vec<_> = roster.relays().filter(|(slot, _)| !banned.contains(slot)).collect();
+    let operators: Vec<_> = relays.chunk_by(|a, b| a.0.operator == b.0.operator).collect();
+    let in_turn = (0..PROBES).flat_map(|turn| operators.iter().filter_map(move |own| own.get(turn)));
+    in_turn.take(PROBES).copied().collect()
 }
 
 /// The groups of two or more attempts of which none was answered, each with its size.

@@ -83,6 +83,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
         store: store_status(api).await?,
         group: api.group(),
         traffic: api.traffic.status(),
+        gateways: api.proxy.status(),
         roster_error,
         warnings,
     })

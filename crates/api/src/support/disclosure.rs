@@ -52,6 +52,7 @@ pub fn status(status: Status) -> Status {
         store,
         group,
         traffic,
+        gateways,
         roster_error,
         warnings,
     } = status;
@@ -65,6 +66,8 @@ pub fn status(status: Status) -> Status {
         store: store_status(store),
         group: group.map(|group| GroupStatus { refusal: withheld(group.refusal), ..group }),
         traffic,
+        // They have no login, and a failure quotes only the gateway.
+        gateways,
         roster_error: withheld(roster_error),
         warnings: warnings.into_iter().map(warning).collect(),
     }

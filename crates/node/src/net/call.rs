@@ -1,19 +1,19 @@
 //! A short, blocking exchange over the links' TLS, for programs that keep no links.
 
-use super::probe::{connect_through, read_before};
 use super::proxy::Proxy;
+use super::stream::Stream;
 use super::tls::{Tls, peer_key};
 use anyhow::{Context, Result, ensure};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use splitmesh_roster::{Identity, PublicKey};
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{IpAddr, Ipv4Addr, TcpStream};
 use std::time::{Duration, Instant};
 
 /// Each message follows its length, in `PREFIX` big-endian bytes.
 pub struct Call<const PREFIX: usize> {
     tls: Connection,
-    socket: Timed,
+    socket: Stream,
 }
 
 impl<const PREFIX: usize> Call<PREFIX> {
@@ -26,9 +26,10 @@ impl<const PREFIX: usize> Call<PREFIX> {
 
     /// The same, whichever key answers.
     pub fn dial_any(identity: &Identity, address: &str, proxy: &Proxy, time: Duration) -> Result<Self> {
-        let stream = connect_through(proxy, address, time)?;
-        let tls = ClientConnection::new(Tls::new(identity)?.client, stream.peer_addr()?.ip().into())?;
-        Self::shake_hands(tls.into(), stream, time)
+        let stream = Stream::connect(proxy, address, time)?;
+        // A peer is known by its key: this name is neither sent nor checked.
+        let tls = ClientConnection::new(Tls::new(identity)?.client, IpAddr::from(Ipv4Addr::UNSPECIFIED).into())?;
+        Self::shake_hands(tls.into(), stream)
     }
 
     /// Gives the rest of the call this long from now.
@@ -37,12 +38,10 @@ impl<const PREFIX: usize> Call<PREFIX> {
     }
 
     pub fn accept(identity: &Identity, stream: TcpStream, time: Duration) -> Result<Self> {
-        Self::shake_hands(ServerConnection::new(Tls::new(identity)?.server)?.into(), stream, time)
+        Self::shake_hands(ServerConnection::new(Tls::new(identity)?.server)?.into(), Stream::new(stream, time)?)
     }
 
-    fn shake_hands(mut tls: Connection, stream: TcpStream, time: Duration) -> Result<Self> {
-        stream.set_nodelay(true)?;
-        let mut socket = Timed { stream, deadline: Instant::now() + time };
+    fn shake_hands(mut tls: Connection, mut socket: Stream) -> Result<Self> {
         tls.set_buffer_limit(None);
         while tls.is_handshaking() {
             tls.complete_io(&mut socket)?;
@@ -84,26 +83,3 @@ impl<const PREFIX: usize> Call<PREFIX> {
 #[derive(Debug, thiserror::Error)]
 #[error("another key than the expected one answers there")]
 pub struct WrongKey;
-
-struct Timed {
-    stream: TcpStream,
-    deadline: Instant,
-}
-
-impl Read for Timed {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        read_before(&mut self.stream, self.deadline, buffer)
-    }
-}
-
-impl Write for Timed {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let left = self.deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
-        self.stream.set_write_timeout(Some(left))?;
-        self.stream.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}

@@ -1,6 +1,7 @@
 //! One link: length-prefixed frames in a TLS session on a socket. Its buffers exist only while in use.
 
 use super::Clock;
+use super::proxy::Seat;
 use super::session::Session;
 use super::tls::Tls;
 use super::transport::{SocketId, Transport};
@@ -19,6 +20,8 @@ pub enum LinkError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Tls(#[from] rustls::Error),
+    #[error("the gateway's TLS has ended: {0}")]
+    Cover(rustls::Error),
     #[error("the peer closed the connection")]
     Closed,
     #[error("a frame of {0} bytes is too long")]
@@ -28,20 +31,31 @@ pub enum LinkError {
 /// Buffers that all links share, so that they stay in the cache.
 pub struct Scratch {
     received: Box<[u8]>,
+    /// A link's records, inside their cover.
+    covered: Vec<u8>,
     plaintext: Vec<u8>,
     wire: Vec<u8>,
 }
 
 impl Scratch {
     pub fn new() -> Self {
-        Self { received: vec![0; READ_SIZE].into(), plaintext: Vec::new(), wire: Vec::new() }
+        Self { received: vec![0; READ_SIZE].into(), covered: Vec::new(), plaintext: Vec::new(), wire: Vec::new() }
     }
+}
+
+/// The TLS to an `https://` gateway, around the link's own.
+struct Cover {
+    session: Box<Session>,
+    /// Records of the link's handshake that are yet to go into it.
+    waiting: Vec<u8>,
 }
 
 pub struct Link {
     pub id: LinkId,
     /// `None` while TCP connects, so that a dead address costs no key generation.
     session: Option<Box<Session>>,
+    cover: Option<Box<Cover>>,
+    seat: Option<Box<Seat>>,
     /// The start of a frame whose rest has not come.
     unfinished: Vec<u8>,
     /// Frames not yet encrypted.
@@ -62,6 +76,8 @@ impl Link {
         Self {
             id,
             session,
+            cover: None,
+            seat: None,
             unfinished: Vec::new(),
             frames: Vec::new(),
             records: Vec::new(),
@@ -74,8 +90,18 @@ impl Link {
         }
     }
 
+    pub fn pass_through(&mut self, seat: Seat, cover: Option<Box<Session>>) {
+        self.seat = Some(Box::new(seat));
+        self.cover = cover.map(|session| Box::new(Cover { session, waiting: Vec::new() }));
+    }
+
+    /// Whether it is up and through that gateway, with nothing waiting to leave.
+    pub fn idles_at(&self, gateway: usize) -> bool {
+        self.authenticated && self.unsent() == 0 && self.seat.as_ref().is_some_and(|seat| seat.gateway == gateway)
+    }
+
     pub fn unsent(&self) -> usize {
-        self.frames.len() + self.records.len()
+        self.frames.len() + self.records.len() + self.cover.as_ref().map_or(0, |cover| cover.waiting.len())
     }
 
     /// Returns whether there was a change to tell.
@@ -104,7 +130,8 @@ impl Link {
     pub fn on_writable(&mut self, tls: &Tls) -> Result<(), LinkError> {
         self.socket_full = false;
         if self.session.is_none() {
-            self.session = Some(Session::client(tls, &mut self.records)?);
+            let records = self.cover.as_mut().map_or(&mut self.records, |cover| &mut cover.waiting);
+            self.session = Some(Session::client(tls, records)?);
         }
         Ok(())
     }
@@ -120,8 +147,16 @@ impl Link {
         let wire = &mut scratch.wire;
         wire.clear();
         wire.extend_from_slice(&mem::take(&mut self.records));
+        let covered = &mut scratch.covered;
+        if let Some(cover) = &mut self.cover {
+            covered.clear();
+            covered.extend_from_slice(&mem::take(&mut cover.waiting));
+        }
         if self.authenticated && !self.frames.is_empty() {
-            session.encrypt(&mem::take(&mut self.frames), wire)?;
+            session.encrypt(&mem::take(&mut self.frames), if self.cover.is_some() { covered } else { wire })?;
+        }
+        if let Some(cover) = &mut self.cover {
+            cover.session.encrypt(covered, wire).map_err(LinkError::Cover)?;
         }
         if wire.is_empty() {
             return Ok(0);
@@ -153,9 +188,21 @@ impl Link {
         let plaintext = &mut scratch.plaintext;
         plaintext.clear();
         plaintext.extend_from_slice(&mem::take(&mut self.unfinished));
-        session.decrypt(&mut scratch.received[..len], plaintext, &mut self.records)?;
+        // The relay's last frames may come together with the gateway's word that it is closing.
+        let mut outcome = Ok(len);
+        let (received, records) = match &mut self.cover {
+            None => (&mut scratch.received[..len], &mut self.records),
+            Some(cover) => {
+                scratch.covered.clear();
+                let uncovered =
+                    cover.session.decrypt(&mut scratch.received[..len], &mut scratch.covered, &mut self.records);
+                outcome = uncovered.map_err(LinkError::Cover).and(outcome);
+                (&mut scratch.covered[..], &mut cover.waiting)
+            }
+        };
+        session.decrypt(received, plaintext, records)?;
         if !self.authenticated {
-            let Some(key) = session.peer()? else { return Ok(len) };
+            let Some(key) = session.peer()? else { return outcome };
             self.authenticated = true;
             machine.on_connected(now, self.id, key);
         }
@@ -165,7 +212,7 @@ impl Link {
             rest = after;
         }
         self.unfinished = rest.to_vec();
-        Ok(len)
+        outcome
     }
 
     /// A short read emptied the socket, so asking again would only cost a system call.

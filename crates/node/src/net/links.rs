@@ -259,6 +259,17 @@ impl<T: Transport> Links<T> {
         for id in self.dialler.advance(self.clock.now(), &mut self.transport) {
             self.report_closed(id, machine);
         }
+        if self.dialler.upkeep_due() < Time::MAX {
+            self.relieve_a_gateway(machine);
+        }
+    }
+
+    /// The machine dials the link again when it sees fit, and that goes to the emptiest gateway.
+    fn relieve_a_gateway(&mut self, machine: &mut impl Machine) {
+        let find = |gateway| self.links.iter().flatten().find(|link| link.idles_at(gateway)).map(|link| link.id);
+        let Some(id) = self.dialler.proxy.standings().take_move(self.clock.now(), find) else { return };
+        self.close(id);
+        self.report_closed(id, machine);
     }
 
     fn close(&mut self, id: LinkId) {

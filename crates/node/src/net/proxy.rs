@@ -1,94 +1,202 @@
-//! Which proxy, if any, an office's links go through.
+//! Which gateways, if any, an office's connections go through.
 
-use super::tunnel::{Login, Protocol, Tunnel};
+use super::cover::client_config;
+use super::gateway::Gateway;
+use super::standings::Standings;
+use super::tunnel::Tunnel;
 use anyhow::{Context, Result, ensure};
 use hyper::Uri;
-use hyper::http::uri::Authority;
 use hyper_util::client::proxy::matcher::Matcher;
-use percent_encoding::percent_decode_str;
+use parking_lot::{Mutex, MutexGuard};
+use rustls::ClientConfig;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
 
 const VARIABLES: [&str; 4] = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"];
 const EXCEPTION_VARIABLES: [&str; 2] = ["NO_PROXY", "no_proxy"];
 const LOOPBACK: &str = "localhost,127.0.0.0/8,::1";
-/// Never quotes the setting, which may hold a password.
-const FORM: &str = "write http://HOST:PORT or socks5://HOST:PORT, with USER:PASSWORD@ before the host if it needs them, \
-                    or set proxy = \"none\"";
+/// A dial may try each of them.
+const MOST_GATEWAYS: usize = 8;
 
-/// The default is no proxy.
+/// The `proxy` setting as it was written. It is shown without its passwords.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a URL in quotes, a list of them, or \"none\"")]
+pub enum ProxySetting {
+    One(String),
+    List(Vec<String>),
+}
+
+impl ProxySetting {
+    /// `None` if there are no `urls`.
+    pub fn of(mut urls: Vec<String>) -> Option<Self> {
+        if urls.len() > 1 { Some(Self::List(urls)) } else { urls.pop().map(Self::One) }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.gateways().map(drop)
+    }
+
+    fn gateways(&self) -> Result<Vec<Gateway>> {
+        let parse = || match self {
+            Self::One(word) if word == "none" => Ok(Vec::new()),
+            Self::One(url) => Ok(vec![Gateway::parse(url)?]),
+            Self::List(urls) => parse_list(urls),
+        };
+        parse().context("cannot use `proxy`")
+    }
+}
+
+fn parse_list(urls: &[String]) -> Result<Vec<Gateway>> {
+    ensure!((1..=MOST_GATEWAYS).contains(&urls.len()), "a list has 1 to {MOST_GATEWAYS} gateways");
+    ensure!(urls.iter().all(|url| url != "none"), "\"none\" cannot be in a list");
+    let parse = |(index, url): (usize, &String)| Gateway::parse(url).with_context(|| format!("gateway {}", index + 1));
+    let gateways: Vec<_> = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
+    ensure!(
+        gateways.iter().all(|it| it.name.is_some() == gateways[0].name.is_some()),
+        "either all gateways are https:// or none is, since any other would show what those hide"
+    );
+    let addresses = BTreeSet::from_iter(gateways.iter().map(|it| it.address.to_ascii_lowercase()));
+    ensure!(addresses.len() == gateways.len(), "a gateway is in the list twice");
+    Ok(gateways)
+}
+
+impl fmt::Display for ProxySetting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.gateways() {
+            Ok(gateways) => f.write_str(describe(&gateways).as_deref().unwrap_or("none")),
+            Err(_) => f.write_str("malformed"),
+        }
+    }
+}
+
+impl fmt::Debug for ProxySetting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+fn describe(gateways: &[Gateway]) -> Option<String> {
+    (!gateways.is_empty()).then(|| Vec::from_iter(gateways.iter().map(Gateway::to_string)).join(", "))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    /// Without the login.
+    pub url: String,
+    pub links: usize,
+    pub failure: Option<String>,
+}
+
+/// The default is no proxy. Its clones share what they learn of the gateways.
 #[derive(Clone, Default)]
-pub struct Proxy(Option<Arc<Server>>);
+pub struct Proxy(Arc<Shared>);
 
-struct Server {
-    /// As host:port.
-    address: String,
-    scheme: String,
-    protocol: Protocol,
-    login: Option<Login>,
-    exceptions: Matcher,
+#[derive(Default)]
+struct Shared {
+    gateways: Vec<Gateway>,
+    tls: Option<Arc<ClientConfig>>,
+    /// Only the environment makes any.
+    exceptions: Option<Arc<Matcher>>,
+    standings: Mutex<Standings>,
 }
 
 impl Proxy {
-    /// From the `proxy` setting, or without one from the environment.
-    pub fn choose(setting: Option<&str>) -> Result<Self> {
+    /// From the `proxy` setting, or without one from the environment. `ca` is the file of `proxy_ca`.
+    pub fn choose(setting: Option<&ProxySetting>, ca: Option<&Path>) -> Result<Self> {
         match setting {
-            Some(setting) => Self::from_setting(setting),
-            None => Self::from_variables(|name| std::env::var(name).ok()),
+            Some(setting) => Self::new(setting.gateways()?, None, ca),
+            None => Self::from_variables(|name| std::env::var(name).ok(), ca),
         }
     }
 
-    pub(crate) fn from_setting(setting: &str) -> Result<Self> {
-        if setting == "none" { Ok(Self(None)) } else { Self::parse(setting, "").context("cannot use `proxy`") }
-    }
-
-    fn from_variables(read: impl Fn(&str) -> Option<String>) -> Result<Self> {
+    fn from_variables(read: impl Fn(&str) -> Option<String>, ca: Option<&Path>) -> Result<Self> {
         let find = |name: &'static str| Some((name, read(name).filter(|value| !value.is_empty())?));
-        let Some((name, url)) = VARIABLES.into_iter().find_map(find) else { return Ok(Self(None)) };
+        let Some((name, url)) = VARIABLES.into_iter().find_map(find) else { return Ok(Self::default()) };
+        let gateway = Gateway::parse(&url).with_context(|| format!("cannot use {name}"))?;
         let exceptions = EXCEPTION_VARIABLES.into_iter().find_map(find).unwrap_or_default().1;
-        Self::parse(&url, &format!("{LOOPBACK},{exceptions}")).with_context(|| format!("cannot use {name}"))
+        let matcher = Matcher::builder().all("http://proxy").no(format!("{LOOPBACK},{exceptions}")).build_lossy();
+        Self::new(vec![gateway], Some(matcher), ca)
     }
 
-    fn parse(url: &str, exceptions: &str) -> Result<Self> {
-        let (scheme, rest) = url.trim().split_once("://").unwrap_or(("http", url.trim()));
-        // A URL parser would end the password at a `#`, `/` or `?`, and show what came before as the host.
-        let (login, place) = rest.rsplit_once('@').map_or((None, rest), |(login, place)| (Some(login), place));
-        let login = login.map(|login| {
-            let (user, password) = login.split_once(':').unwrap_or((login, ""));
-            Login { user: percent_decode_str(user).collect(), password: percent_decode_str(password).collect() }
-        });
-        let scheme = scheme.to_ascii_lowercase();
-        let (protocol, default_port) = match scheme.as_str() {
-            "http" => (Protocol::Http, 80),
-            "socks5" | "socks5h" => (Protocol::Socks, 1080),
-            _ => anyhow::bail!(FORM),
-        };
-        let place: Authority = place.trim_end_matches('/').parse().ok().context(FORM)?;
-        let (host, port) = (place.host(), place.port_u16().unwrap_or(default_port));
-        let address = format!("{host}:{port}");
-        ensure!([host, &address].contains(&place.as_str()) && !host.is_empty(), FORM);
-        let fits = |login: &Login| protocol == Protocol::Http || login.user.len().max(login.password.len()) <= 255;
-        ensure!(login.as_ref().is_none_or(fits), "SOCKS5 allows 255 bytes for a user or a password");
-        let exceptions = Matcher::builder().all(format!("http://{address}")).no(exceptions).build_lossy();
-        Ok(Self(Some(Arc::new(Server { address, scheme, protocol, login, exceptions }))))
+    fn new(gateways: Vec<Gateway>, exceptions: Option<Matcher>, ca: Option<&Path>) -> Result<Self> {
+        let tls = gateways.iter().any(|it| it.name.is_some()).then(|| client_config(ca)).transpose()?;
+        let standings = Mutex::new(Standings::of(gateways.len()));
+        Ok(Self(Arc::new(Shared { gateways, tls, exceptions: exceptions.map(Arc::new), standings })))
     }
 
-    /// Its URL, without credentials.
+    /// The same with only those gateways, by their places in the list.
+    pub fn only(&self, places: &[usize]) -> Self {
+        let gateways = Vec::from_iter(places.iter().map(|place| self.0.gateways[*place].clone()));
+        let standings = Mutex::new(Standings::of(gateways.len()));
+        Self(Arc::new(Shared { gateways, tls: self.0.tls.clone(), exceptions: self.0.exceptions.clone(), standings }))
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.gateways.len()
+    }
+
+    /// Its URLs, without their logins.
     pub fn describe(&self) -> Option<String> {
-        let server = self.0.as_ref()?;
-        Some(format!("{}://{}", server.scheme, server.address))
+        describe(&self.0.gateways)
     }
 
-    /// Where to connect in order to reach `target`, and what to say there first.
-    pub(super) fn route(&self, target: &str) -> (String, Option<Tunnel>) {
-        let through = |server: &Arc<Server>| {
-            let uri: Uri = format!("https://{target}").parse().ok()?;
-            server.exceptions.intercept(&uri)?;
-            Some((
-                server.address.clone(),
-                Some(Tunnel::new(server.protocol, server.login.as_ref(), uri.host()?, uri.port_u16()?)),
-            ))
+    /// Whether its gateways are `https://`.
+    pub fn is_covered(&self) -> bool {
+        self.0.tls.is_some()
+    }
+
+    pub fn status(&self) -> Vec<GatewayStatus> {
+        let standings = self.standings();
+        let status = |(place, gateway): (usize, &Gateway)| {
+            let (links, failure) = standings.report(place);
+            GatewayStatus { url: gateway.to_string(), links, failure }
         };
-        self.0.as_ref().and_then(through).unwrap_or_else(|| (target.to_owned(), None))
+        self.0.gateways.iter().enumerate().map(status).collect()
+    }
+
+    pub(super) fn gateways(&self) -> &[Gateway] {
+        &self.0.gateways
+    }
+
+    pub(super) fn standings(&self) -> MutexGuard<'_, Standings> {
+        self.0.standings.lock()
+    }
+
+    pub(super) fn is_direct(&self, target: &str) -> bool {
+        let is_excepted = |matcher: &Matcher| uri_of(target).is_some_and(|uri| matcher.intercept(&uri).is_none());
+        self.0.gateways.is_empty() || self.0.exceptions.as_deref().is_some_and(is_excepted)
+    }
+
+    /// What to say to a gateway in order to reach `target`. `None` if that is no address.
+    pub(super) fn tunnel(&self, gateway: usize, target: &str) -> Option<Tunnel> {
+        let uri = uri_of(target)?;
+        Some(self.0.gateways[gateway].tunnel(uri.host()?, uri.port_u16()?, self.0.tls.as_ref()))
+    }
+
+    /// Counts a dial, or with its `target` an open tunnel, toward the gateway's load.
+    pub(super) fn seat(&self, gateway: usize, target: Option<String>) -> Seat {
+        self.standings().seat(gateway, target.clone());
+        Seat { proxy: self.clone(), gateway, target }
+    }
+}
+
+fn uri_of(target: &str) -> Option<Uri> {
+    format!("https://{target}").parse().ok()
+}
+
+/// It counts until it is dropped.
+pub struct Seat {
+    proxy: Proxy,
+    pub gateway: usize,
+    target: Option<String>,
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.proxy.standings().unseat(self.gateway, &self.target);
     }
 }
 
@@ -100,38 +208,41 @@ mod tests {
     fn the_environment_names_a_proxy_for_all_but_its_exceptions_and_loopback() {
         let variables = [("HTTPS_PROXY", ""), ("all_proxy", "socks5h://me:pw@gate"), ("no_proxy", ".near.example")];
         let read = |name: &str| variables.iter().find(|(key, _)| *key == name).map(|(_, value)| value.to_string());
-        let proxy = Proxy::from_variables(read).unwrap();
+        let proxy = Proxy::from_variables(read, None).unwrap();
         assert_eq!(proxy.describe().unwrap(), "socks5h://gate:1080");
         for direct in ["r1.near.example:7400", "127.0.0.1:7400", "[::1]:7400"] {
-            assert_eq!(proxy.route(direct).0, direct);
+            assert!(proxy.is_direct(direct));
         }
-        assert_eq!(proxy.route("far.example:7400").0, "gate:1080");
+        assert!(!proxy.is_direct("far.example:7400"));
     }
 
     #[test]
-    fn a_password_may_hold_any_character_or_escaped_byte() {
-        let cases: [(&str, &[u8]); 4] =
-            [("caf%E9", b"caf\xe9"), ("12#34", b"12#34"), ("a@b/c?d:e", b"a@b/c?d:e"), ("50%", b"50%")];
-        for (written, meant) in cases {
-            let proxy = Proxy::from_setting(&format!("http://me:{written}@gate:3128/")).unwrap();
-            assert_eq!(proxy.describe().unwrap(), "http://gate:3128");
-            assert_eq!(proxy.0.unwrap().login.as_ref().unwrap().password, meant);
+    fn no_address_that_an_operator_may_sign_gets_round_the_setting() {
+        let proxy = Proxy::choose(Some(&ProxySetting::One("http://gate".into())), None).unwrap();
+        for address in ["127.0.0.1:7400", "localhost:7400", "::1:7400", "[relay:7400", "relay:+7400"] {
+            splitmesh_roster::check_address(address).unwrap();
+            assert!(!proxy.is_direct(address), "{address}");
         }
     }
 
     #[test]
-    fn a_malformed_proxy_is_refused_without_showing_its_password() {
-        let urls = [
-            "",
-            "ftp://u:secret@gate",
-            "https://u:secret@gate",
-            "http://u:secret@gate:99999",
-            "http://u:secret",
-            "http://u:secret@",
+    fn a_list_that_would_mislead_is_refused_without_showing_a_password() {
+        let nine = Vec::from_iter((0..9).map(|number| format!("https://gate{number}")));
+        let lists: [(&[&str], &str); 7] = [
+            (&[], "1 to 8"),
+            (&Vec::from_iter(nine.iter().map(String::as_str)), "1 to 8"),
+            (&["https://u:secret@a", "none"], "none"),
+            (&["https://u:secret@a", "u:secret@b"], "all gateways are https://"),
+            (&["https://u:secret@a", "https://A:443"], "twice"),
+            (&["https://a", "https://u:secret@"], "gateway 2"),
+            (&["https://u:secret@a, https://u:secret@b"], "apart"),
         ];
-        for url in urls {
-            let error = format!("{:#}", Proxy::from_setting(url).err().expect(url));
-            assert!(error.contains("socks5://HOST:PORT") && !error.contains("secret"), "{error}");
+        for (urls, words) in lists {
+            let setting = ProxySetting::List(urls.iter().map(|url| url.to_string()).collect());
+            let said = format!("{setting:?} {:#}", setting.check().unwrap_err());
+            assert!(said.contains(words) && !said.contains("secret"), "{said}");
         }
+        let good = ProxySetting::List(vec!["https://u:secret@a".into(), "https://[fd00::1]:8443".into()]);
+        assert_eq!(format!("{good:?}"), "https://a:443, https://[fd00::1]:8443");
     }
 }

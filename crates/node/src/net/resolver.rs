@@ -120,6 +120,20 @@ fn answer(sender: &Sender<Answer>, waker: &Waker, answer: Answer) {
     }
 }
 
+/// A static program would otherwise load the modules that the host's nsswitch.conf names, which are for another glibc.
+/// Call before any thread is started.
+#[allow(unsafe_code)]
+pub fn keep_look_ups_static() {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    {
+        unsafe extern "C" {
+            fn __nss_configure_lookup(database: *const libc::c_char, services: *const libc::c_char) -> libc::c_int;
+        }
+        // SAFETY: both are C strings, and no lookup is under way.
+        assert_eq!(unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) }, 0);
+    }
+}
+
 pub fn look_up(name: String) -> Answer {
     let found = name.to_socket_addrs().inspect_err(|error| tracing::debug!(name, %error, "cannot resolve"));
     let addresses = alternate_families(found.into_iter().flatten());

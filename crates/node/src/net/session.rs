@@ -8,13 +8,14 @@ use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
-use rustls::{CommonState, Error};
+use rustls::{ClientConfig, CommonState, Error};
 use splitmesh_roster::PublicKey;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 const RECORD_PLAINTEXT: usize = 16 << 10;
 const RECORD_OVERHEAD: usize = 22;
-/// Room for a whole record and the one before it. Our handshake flights are under 2 KiB.
+/// Room for a whole record and the one before it. Our handshake flights are under 2 KiB, and a gateway's seldom reach 8.
 const MAX_UNFINISHED: usize = 34 << 10;
 
 pub struct Session {
@@ -40,7 +41,15 @@ impl Session {
     pub fn client(tls: &Tls, wire: &mut Vec<u8>) -> Result<Box<Self>, Error> {
         // A peer is known by its key: this name is neither sent nor checked.
         let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
-        let side = Side::Client(UnbufferedClientConnection::new(tls.client.clone(), name)?);
+        Self::client_of(tls.client.clone(), name, wire)
+    }
+
+    pub fn client_of(
+        config: Arc<ClientConfig>,
+        name: ServerName<'static>,
+        wire: &mut Vec<u8>,
+    ) -> Result<Box<Self>, Error> {
+        let side = Side::Client(UnbufferedClientConnection::new(config, name)?);
         let mut session = Box::new(Self { side, unfinished: Vec::new() });
         session.encrypt(&[], wire)?;
         Ok(session)
@@ -51,13 +60,20 @@ impl Session {
         Ok(Box::new(Self { side, unfinished: Vec::new() }))
     }
 
-    /// `None` until the handshake is over.
-    pub fn peer(&self) -> Result<Option<PublicKey>, Error> {
-        let connection: &CommonState = match &self.side {
+    fn state(&self) -> &CommonState {
+        match &self.side {
             Side::Client(connection) => connection,
             Side::Server(connection) => connection,
-        };
-        (!connection.is_handshaking()).then(|| peer_key(connection)).transpose()
+        }
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.state().is_handshaking()
+    }
+
+    /// `None` until the handshake is over.
+    pub fn peer(&self) -> Result<Option<PublicKey>, Error> {
+        (!self.is_handshaking()).then(|| peer_key(self.state())).transpose()
     }
 
     /// Appends what `received` carried to `plaintext`, and any answer that TLS itself owes to `wire`.

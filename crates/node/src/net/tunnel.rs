@@ -1,8 +1,14 @@
-//! Asks a proxy for a connection, by HTTP CONNECT or SOCKS5 (RFC 1928 and 1929). It does no I/O.
+//! Asks a proxy for a connection, by HTTP CONNECT or SOCKS5 (RFC 1928 and 1929). An `https://` one is asked inside its
+//! [cover](super::cover). It does no I/O.
 
+use super::cover::explain;
+use super::session::Session;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
 use std::mem;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 const LONGEST_ANSWER: usize = 16 << 10;
 const SOCKS: u8 = 5;
@@ -19,6 +25,7 @@ pub enum Protocol {
 }
 
 /// Bytes, since a proxy's passwords need not be UTF-8.
+#[derive(Clone)]
 pub struct Login {
     pub user: Vec<u8>,
     pub password: Vec<u8>,
@@ -32,6 +39,14 @@ pub enum TunnelError {
     Refused(String),
     #[error("the proxy's answer is not of the kind that its URL says")]
     Garbled,
+    #[error("TLS with the proxy fails: {0}")]
+    Tls(String),
+}
+
+impl From<rustls::Error> for TunnelError {
+    fn from(error: rustls::Error) -> Self {
+        if let rustls::Error::InvalidMessage(_) = error { Self::Garbled } else { Self::Tls(explain(&error)) }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -41,7 +56,6 @@ pub enum Step {
     Open,
 }
 
-#[derive(Clone)]
 enum Awaiting {
     HttpResponse,
     SocksMethod { login: Option<Vec<u8>>, request: Vec<u8> },
@@ -50,18 +64,25 @@ enum Awaiting {
 }
 
 /// The client speaks first in TLS, so nothing follows the proxy's last answer.
-#[derive(Clone)]
 pub struct Tunnel {
-    pub opening: Vec<u8>,
-    pub has_login: bool,
-    pub target: String,
+    /// Empty once it has been sent.
+    opening: Vec<u8>,
+    /// Until TCP has connected, so that a dead gateway costs no key generation.
+    tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    cover: Option<Box<Session>>,
     awaiting: Awaiting,
     answer: Vec<u8>,
 }
 
 impl Tunnel {
     /// The proxy resolves names, since a site that needs one often has no DNS of its own.
-    pub fn new(protocol: Protocol, login: Option<&Login>, host: &str, port: u16) -> Self {
+    pub fn new(
+        protocol: Protocol,
+        login: Option<&Login>,
+        host: &str,
+        port: u16,
+        tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    ) -> Self {
         let (opening, awaiting) = if protocol == Protocol::Http {
             let mut request =
                 format!("CONNECT {host}:{port} HTTP/1.1\r\nHost: {host}:{port}\r\nUser-Agent: {USER_AGENT}\r\n");
@@ -76,10 +97,49 @@ impl Tunnel {
                 if login.is_some() { vec![SOCKS, 2, NO_PASSWORD, PASSWORD] } else { vec![SOCKS, 1, NO_PASSWORD] };
             (methods, Awaiting::SocksMethod { login, request: socks_request(host, port) })
         };
-        Self { opening, has_login: login.is_some(), target: format!("{host}:{port}"), awaiting, answer: Vec::new() }
+        Self { opening, tls, cover: None, awaiting, answer: Vec::new() }
     }
 
-    pub fn on_bytes(&mut self, bytes: &[u8]) -> Result<Step, TunnelError> {
+    /// What to send once TCP has connected. Later calls give nothing.
+    pub fn begin(&mut self) -> Result<Vec<u8>, TunnelError> {
+        let mut wire = Vec::new();
+        if let Some((config, name)) = self.tls.take() {
+            self.cover = Some(Session::client_of(config, name, &mut wire)?);
+        }
+        Ok(if self.cover.is_some() { wire } else { mem::take(&mut self.opening) })
+    }
+
+    /// The proxy is there, and has proved its name if it must.
+    pub fn has_asked(&self) -> bool {
+        self.opening.is_empty()
+    }
+
+    /// For all that follows [`Step::Open`].
+    pub fn into_cover(self) -> Option<Box<Session>> {
+        self.cover
+    }
+
+    pub fn on_bytes(&mut self, bytes: &mut [u8]) -> Result<Step, TunnelError> {
+        if !self.has_asked() && self.cover.is_none() {
+            return Err(TunnelError::Garbled);
+        }
+        let Some(cover) = &mut self.cover else { return self.on_answer(bytes) };
+        let (mut answer, mut wire) = (Vec::new(), Vec::new());
+        let decrypted = cover.decrypt(bytes, &mut answer, &mut wire);
+        if decrypted.is_ok() && !cover.is_handshaking() {
+            cover.encrypt(&mem::take(&mut self.opening), &mut wire)?;
+        }
+        // A refusal may come together with the word that the session is closing.
+        let step = self.on_answer(&answer)?;
+        decrypted?;
+        match step {
+            _ if wire.is_empty() => Ok(step),
+            Step::Wait => Ok(Step::Send(wire)),
+            _ => Err(TunnelError::Garbled),
+        }
+    }
+
+    fn on_answer(&mut self, bytes: &[u8]) -> Result<Step, TunnelError> {
         self.answer.extend_from_slice(bytes);
         let (message, awaiting) = match (&mut self.awaiting, &self.answer[..]) {
             (_, answer) if answer.len() > LONGEST_ANSWER => return Err(TunnelError::Garbled),
@@ -146,15 +206,15 @@ fn read_http_response(mut answer: &[u8]) -> Result<Step, TunnelError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::Proxy;
+    use crate::net::{Proxy, ProxySetting};
 
     /// Feeds the answers a byte at a time, and returns all that was sent and how it ended.
     fn converse(url: &str, target: &str, answers: &[u8]) -> (Vec<u8>, Result<Step, TunnelError>) {
-        let mut tunnel = Proxy::from_setting(url).unwrap().route(target).1.unwrap();
-        let (mut sent, mut last) = (tunnel.opening.clone(), Ok(Step::Wait));
+        let mut tunnel = Proxy::choose(Some(&ProxySetting::One(url.into())), None).unwrap().tunnel(0, target).unwrap();
+        let (mut sent, mut last) = (tunnel.begin().unwrap(), Ok(Step::Wait));
         for byte in answers {
             assert_ne!(last, Ok(Step::Open), "it opened before the answer ended");
-            last = tunnel.on_bytes(&[*byte]);
+            last = tunnel.on_bytes(&mut [*byte]);
             match &last {
                 Ok(Step::Send(message)) => sent.extend(message),
                 Ok(_) => {}

@@ -4,7 +4,7 @@ import globals from "globals";
 const htmlSinks = ["innerHTML", "outerHTML", "insertAdjacentHTML", "srcdoc"];
 
 export default [
-  { ignores: ["**/target/"] },
+  { ignores: ["**/target/", "clients/javascript/types/"] },
   js.configs.recommended,
   { rules: { eqeqeq: "error", "prefer-const": "error", "no-eval": "error", "no-implied-eval": "error" } },
   {
@@ -17,5 +17,6 @@ export default [
       ],
     },
   },
+  { files: ["clients/**/*.js", "tests/clients/*.js", "bench/**/*.js"], languageOptions: { globals: globals.node } },
   { files: ["tests/browser/*.js"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
 ];

@@ -1,8 +1,10 @@
 """A local network from `splitmesh up`, for the Python checks here and the benchmarks in bench/."""
 
 import json
+import os
 import re
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -34,3 +36,13 @@ def change_setting(folder: Path, name: str, value: int | str | None, file: str =
     path = folder / file
     others = re.sub(rf"(?m)^{name}\b.*\n", "", path.read_text())
     path.write_text(others if value is None else f"{name} = {json.dumps(value)}\n{others}")
+
+
+def install_clients(folder: Path) -> None:
+    """Programs that this one starts then find the Python package, and those in that folder the JavaScript one."""
+    clients = Path(__file__).resolve().parent.parent / "clients"
+    pip = [sys.executable, "-m", "pip", "install", "-q", "--disable-pip-version-check", "--root-user-action=ignore"]
+    subprocess.run([*pip, "--target", folder / "packages", clients / "python"], check=True)
+    os.environ["PYTHONPATH"] = str(folder / "packages")
+    packed = subprocess.check_output(["npm", "pack", "--silent", clients / "javascript"], cwd=folder, text=True).strip()
+    subprocess.run(["npm", "install", "--silent", "--no-audit", "--prefix", folder, folder / packed], check=True)

@@ -61,7 +61,12 @@ fn code_segment() -> Option<(u64, libc::Elf64_Phdr)> {
     let headers: &[libc::Elf64_Phdr] = unsafe {
         std::slice::from_raw_parts(libc::getauxval(libc::AT_PHDR) as *const _, libc::getauxval(libc::AT_PHNUM) as usize)
     };
-    let base = headers.as_ptr() as u64 - headers.iter().find(|it| it.p_type == libc::PT_PHDR)?.p_vaddr;
+    unsafe extern "C" {
+        /// The file's first byte, by the linker. A static program has no `PT_PHDR` to go by.
+        static __ehdr_start: u8;
+    }
+    let first = headers.iter().find(|it| it.p_type == libc::PT_LOAD && it.p_offset == 0)?;
+    let base = &raw const __ehdr_start as u64 - first.p_vaddr;
     let is_code = |it: &&libc::Elf64_Phdr| it.p_type == libc::PT_LOAD && it.p_flags == libc::PF_R | libc::PF_X;
     let code = headers.iter().filter(is_code).max_by_key(|it| it.p_memsz)?;
     Some((base + code.p_vaddr, *code))

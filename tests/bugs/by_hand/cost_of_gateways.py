@@ -7,16 +7,14 @@ It adds its figures to `--out=FILE`, a whole path. `--each=N` gives each of 12 o
 import os
 import shutil
 import statistics
-import sys
 import time
 from pathlib import Path
 
 from rig.gateways import Filtered, client, printed, shell
 from rig.node import configure
 from rig.steady import Steady
-from rig.verdict import run, until
+from rig.verdict import OPTIONS, run, until
 
-OPTIONS = dict(it.split("=", 1) for it in sys.argv[1:] if "=" in it)
 EACH, RTT_S = int(OPTIONS.get("--each", 6)), int(OPTIONS.get("--rtt-ms", 0)) / 1000
 
 

@@ -6,6 +6,7 @@ import time
 import traceback
 
 CONTROL = "--control" in sys.argv
+OPTIONS = dict(it.split("=", 1) for it in sys.argv[1:] if "=" in it)
 BEGAN = time.monotonic()
 
 if "BUGS_ISOLATED" not in os.environ:

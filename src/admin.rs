@@ -21,6 +21,7 @@ mod review;
 mod root;
 mod roster;
 mod rotation;
+mod settings;
 mod signatory;
 mod sites;
 

@@ -31,6 +31,11 @@ pub fn remote_message(message: &RemoteMessage) -> String {
 }
 
 /// Such as `3 messages for Goma, unmoved for 14 minutes (recipient_unreachable)`.
+pub fn settings(settings: &splitmesh_api::SettingsStatus) -> String {
+    let why = settings.why.as_ref().map(|why| format!(", since {}", plain(why)));
+    format!("{}{}", settings.state.to_string().replace('_', " "), why.unwrap_or_default())
+}
+
 pub fn waiting(Waiting { to, reason, messages, waited_s }: &Waiting) -> String {
     let (to, waited) = (plain(to.as_deref().unwrap_or("other offices")), Duration::from_secs((*waited_s).into()));
     format!("{} for {to}, unmoved for {} ({})", count(*messages, "message"), HumanDuration(waited), plain(reason))

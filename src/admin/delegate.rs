@@ -124,6 +124,8 @@ pub enum Command {
         #[arg(long)]
         remove: bool,
     },
+    /// Sign settings for one office, a group or all. With none of those, list what is signed. Safe to repeat
+    Settings(super::settings::Args),
     /// With a new key: adopt what the old one has taken away since the root's draft, list what it has granted, and end its say
     #[command(alias = "reissue")]
     TakeOver(TakeOverArgs),
@@ -188,11 +190,12 @@ pub fn run(command: Command, as_json: bool) -> Result<Report> {
         Command::Mailbox { signatory, name, offices, remove, .. } => {
             allow_mailbox(open(signatory)?, &name, &offices, !remove)
         }
+        Command::Settings(args) => super::settings::run(args),
         Command::TakeOver(args) => args.terms.run(open(args.signatory)?),
     }
 }
 
-fn one_word(text: &str) -> Result<String> {
+pub fn one_word(text: &str) -> Result<String> {
     ensure!(text.split_whitespace().count() == 1, "expected one word, such as east-africa");
     Ok(text.to_owned())
 }

@@ -19,6 +19,7 @@ use finding::Finding;
 use relays::Prober;
 pub use remote::for_observer;
 use splitmesh_api::{Diagnosis, Message, Messages, Status};
+use splitmesh_node::central::Central;
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::Proxy;
 use splitmesh_node::relay::read_standing;
@@ -88,7 +89,7 @@ fn examine(folder: &Folder) -> Result<Vec<Finding>> {
 }
 
 fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
-    let settings: OfficeSettings = folder.settings()?;
+    let settings = Central::read(folder, &folder.identity()?)?.settings()?;
     let client = Client::open(folder.path())?;
     let answer = settled_status(&client);
     let status = answer.as_ref().ok();
@@ -146,6 +147,7 @@ fn add_own_word(findings: &mut Vec<Finding>, status: &Status, roster: &Roster, s
     findings.extend(office::mailbox(status));
     findings.extend(office::roster_saved(status));
     findings.extend(office::budget(status));
+    findings.extend(office::settings(status));
 }
 
 fn examine_relay(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {

@@ -8,7 +8,7 @@ use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
 use serde_json::json;
-use splitmesh_api::{Fleet, FleetOffice, Trouble, WaitMs};
+use splitmesh_api::{Fleet, FleetOffice, SettingsState, Trouble, WaitMs};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -76,8 +76,20 @@ fn show_offices(fleet: &Fleet) -> Result<()> {
     if let down @ 1.. = fleet.relays.iter().filter(|relay| relay.is_down == Some(true)).count() {
         say!("{} down: see --relays.", count(down, "relay"));
     }
+    show_settings(fleet)?;
     let troubled = offices.iter().filter(|office| office.trouble.is_some()).count();
     say!("{}, {troubled} in trouble.", count(offices.len(), "office"));
+    Ok(())
+}
+
+fn show_settings(fleet: &Fleet) -> Result<()> {
+    let states = Vec::from_iter(fleet.by_settings().into_iter().map(|(state, names)| match state {
+        SettingsState::Applied => format!("{} applied", names.len()),
+        _ => format!("{} {} ({})", names.len(), state.to_string().replace('_', " "), plain(&output::some_of(&names))),
+    }));
+    if !states.is_empty() {
+        say!("Settings from headquarters: {}.", states.join(", "));
+    }
     Ok(())
 }
 

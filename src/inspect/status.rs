@@ -6,7 +6,7 @@ use crate::manage::member::{Credentials, Survey};
 use crate::output::{self, count, plain, say};
 use anyhow::{Result, ensure};
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_api::{Message, RemoteMessage, RemoteStatus, State, Status};
+use splitmesh_api::{Message, RemoteMessage, RemoteStatus, SettingsStatus, State, Status};
 use splitmesh_node::folder::Folder;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -137,6 +137,17 @@ fn list(client: &Client, state: &str, args: &Args) -> Result<()> {
     })
 }
 
+fn show_settings(settings: &SettingsStatus) -> Result<()> {
+    say!("\nThe latest settings from headquarters: {}", describe::settings(settings));
+    for it in &settings.values {
+        say!("  {} = {} ({})", plain(&it.key), plain(&it.value), plain(&it.from));
+    }
+    if !settings.keep_local.is_empty() {
+        say!("  settings.toml keeps {}", plain(&settings.keep_local.join(", ")));
+    }
+    Ok(())
+}
+
 fn show_office(status: &Status) -> Result<()> {
     let Status { name, office, store, warnings, .. } = status;
     say!("{}: {}", plain(name), verdict(status));
@@ -163,6 +174,7 @@ fn show_office(status: &Status) -> Result<()> {
         let problem = mailbox.problem.as_ref().map(|problem| format!(", not in use: {}", plain(problem)));
         say!("mailbox {}{}", plain(&mailbox.name), problem.unwrap_or_default());
     }
+    status.settings.iter().try_for_each(show_settings)?;
     let width = office.operators.iter().map(|operator| operator.name.chars().count()).fold(8, usize::max);
     say!("\n{:width$}  relays  linked  down  bad shares", "operator");
     for operator in &office.operators {

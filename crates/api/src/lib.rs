@@ -7,6 +7,7 @@
 //! | `outbox`, `inbox` | Sending mail, and reading it |
 //! | `monitoring`, `admin` | How the office and the fleet are doing; the roster, backups and audits |
 //! | `support` | An observer's questions to other offices, and their answers |
+//! | `settings` | Settings from headquarters, at an observer and at each office |
 //! | `page`, `mail` | The staff page's files, and the office's side of it |
 //! | `porch` | The page of an office that has yet to join, or to be unlocked |
 //! | `members` | Several processes that answer as one office |
@@ -27,6 +28,7 @@ mod page;
 pub mod porch;
 mod routes;
 mod server;
+mod settings;
 mod state;
 mod support;
 mod types;

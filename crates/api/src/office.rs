@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::inbox::rereading::Rereading;
 use crate::members::tenure::Tenure;
 use crate::outbox::room::{self, OutboxRoom};
-use crate::outbox::send::DEFAULT_DEADLINE;
+use crate::outbox::send::USUAL_DEADLINE;
 use crate::types::Code;
 use splitmesh_node::runtime::{Failure, Handle, Operation, Precondition};
 use splitmesh_protocol::store::{Admission, Amount, Command, Content, Deadline, Draft, Payer, UploadId};
@@ -154,7 +154,7 @@ impl Office {
     /// Refuses mail whose order or deadline could not be kept through a restart. An office with no link must accept
     /// ordinary mail, so only a deadline that its sender has shortened needs the time.
     async fn check_standing(&self, drafts: &[Draft]) -> Result<()> {
-        let needs_time = drafts.iter().any(|draft| draft.deadline < DEFAULT_DEADLINE);
+        let needs_time = drafts.iter().any(|draft| draft.deadline < USUAL_DEADLINE);
         let mut standing = self.signals.standing.subscribe();
         let is_enough = standing.wait_for(|it| !(it.lacks_epoch || needs_time && it.lacks_time));
         if tokio::time::timeout(WAIT_FOR_STANDING, is_enough).await.is_ok() {

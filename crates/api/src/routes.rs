@@ -9,6 +9,7 @@ use crate::inbox::{self, bodies, claim, parts, turn};
 use crate::members::{founding, peers};
 use crate::monitoring::{fleet, healthz, status};
 use crate::outbox::{bulletins, messages, send, tus};
+use crate::settings::book;
 use crate::support::asking;
 use crate::types::{Code, Right};
 use crate::{Api, mail};
@@ -56,6 +57,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/fleet/status", get(asking::status))
         .route("/v1/fleet/doctor", get(asking::doctor))
         .route("/v1/fleet/messages/{id}", get(asking::message))
+        .route("/v1/fleet/settings", bare(get(book::show).post(book::add)))
         .route("/v1/backup", bare(get(backup::stream)));
     let directory = Router::new().route("/v1/offices", bare(get(roster::offices)));
 

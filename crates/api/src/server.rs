@@ -16,6 +16,8 @@ use crate::state::Api;
 use crate::support::answering::{self, Doctor};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
+use parking_lot::Mutex;
+use splitmesh_node::central::Central;
 use splitmesh_node::folder::Folder;
 use splitmesh_node::http::Connections;
 use splitmesh_node::http::listener::{accept, accept_local, adopt, listen};
@@ -50,7 +52,7 @@ impl Server {
         traffic: Arc<Traffic>,
         proxy: splitmesh_node::net::Proxy,
         folder: &Folder,
-        settings: &OfficeSettings,
+        (settings, central): (&OfficeSettings, Arc<Mutex<Central>>),
         doctor: Option<Doctor>,
     ) -> Result<Self> {
         let certificate = Certificate::load(folder, settings)?.map(Arc::new);
@@ -79,6 +81,7 @@ impl Server {
             saved_reports: Default::default(),
             recent_waits: Default::default(),
             settings: settings.clone(),
+            from_headquarters: crate::settings::State::new(central),
             doctor,
             listener: address.map(|address| Listener { address, has_tls: tls.is_some() }),
             certificate: certificate.clone(),
@@ -93,6 +96,8 @@ impl Server {
         runtime.spawn(waits::keep_recent(api.clone()));
         runtime.spawn(fleet::day::keep(api.clone()));
         runtime.spawn(answering::serve(api.clone()));
+        runtime.spawn(crate::settings::applying::run(api.clone()));
+        runtime.spawn(crate::settings::offering::run(api.clone()));
         runtime.spawn(room::watch(api.clone()));
         runtime.spawn(crate::outbox::excess::watch(api.clone()));
         runtime.spawn(crate::inbox::old_pieces::join(api.clone()));

@@ -17,6 +17,7 @@ pub struct Api {
     pub folder: splitmesh_node::folder::Folder,
     /// As they were at the start.
     pub settings: splitmesh_node::settings::OfficeSettings,
+    pub from_headquarters: crate::settings::State,
     pub doctor: Option<crate::Doctor>,
     pub traffic: Arc<Traffic>,
     pub proxy: splitmesh_node::net::Proxy,

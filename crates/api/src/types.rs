@@ -1,10 +1,12 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
 mod fleet;
+mod settings;
 
 use crate::members::group::{GroupStatus, Phase, Role};
 pub use fleet::*;
 use serde::{Deserialize, Serialize};
+pub use settings::*;
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
 pub use splitmesh_sharing::{Meta, Priority};
@@ -402,6 +404,8 @@ pub struct Status {
     pub traffic: splitmesh_node::traffic::TrafficStatus,
     #[serde(default)]
     pub gateways: Vec<splitmesh_node::net::GatewayStatus>,
+    /// `None` until headquarters has given it any.
+    pub settings: Option<SettingsStatus>,
     /// Why changes to the roster are in force but not on disk.
     pub roster_error: Option<String>,
     pub warnings: Vec<WarningCount>,
@@ -520,7 +524,7 @@ macro_rules! display_as_in_json {
         }
     )*};
 }
-display_as_in_json!(State, Right, Phase, Role, Code);
+display_as_in_json!(State, Right, Phase, Role, Code, SettingsState);
 
 /// Reads an enum by the spelling that it has in JSON.
 pub fn parse_name<T: serde::de::DeserializeOwned>(name: &str) -> Result<T, serde::de::value::Error> {

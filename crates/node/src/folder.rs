@@ -1,4 +1,5 @@
-//! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token`, `api.sock` and `data/`, and for a member `member.toml`.
+//! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token`, `api.sock`, `data/` and any
+//! `signed-settings`, and for a member `member.toml`.
 
 mod key_file;
 mod ownership;
@@ -52,6 +53,11 @@ impl Folder {
 
     pub fn settings_path(&self) -> PathBuf {
         self.path.join("settings.toml")
+    }
+
+    /// An office's settings from headquarters, or all that the delegate has signed.
+    pub fn signed_settings_path(&self) -> PathBuf {
+        self.path.join("signed-settings")
     }
 
     pub fn roster_path(&self) -> PathBuf {
@@ -264,13 +270,13 @@ fn create_private(path: &Path, text: &str) -> Result<()> {
     }
 }
 
-fn read_text(path: &Path) -> Result<String> {
-    let mut text = String::new();
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    let mut text = Vec::new();
     File::open(path)
-        .and_then(|file| file.take(MAX_TEXT + 1).read_to_string(&mut text))
+        .and_then(|file| file.take(MAX_TEXT + 1).read_to_end(&mut text))
         .with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(text.len() as u64 <= MAX_TEXT, "{} is over 64 KiB, so it is not the file that was meant", path.display());
-    Ok(text)
+    String::from_utf8(text).ok().with_context(|| format!("{} is not in UTF-8: save it as UTF-8", path.display()))
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! The sockets, TLS, threads and folders around the protocol: all of a relay, and an office but for its store and API.
 
+pub mod central;
 pub mod folder;
 pub mod http;
 pub mod huge_code;

@@ -37,6 +37,7 @@ mod transport;
 mod tunnel;
 
 pub use call::{Call, WrongKey};
+pub use cover::Authorities;
 pub use links::{Carrier, LinkStats, Links};
 pub use member_connector::member_connector;
 pub use meter::{ByteCounts, Meter, Metered};

@@ -1,13 +1,20 @@
 //! What a node's `settings.toml` may say. Unknown keys and impossible values are refused.
 
-use crate::net::{Proxy, ProxySetting};
+use crate::net::{Authorities, Proxy, ProxySetting};
 use crate::traffic::MonthlyBudget;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use splitmesh_protocol::store::Limits;
+use splitmesh_sharing::MAX_BODY;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::time::Duration;
+
+/// A shorter one needs the relays' time, and an office with no link must still accept mail.
+pub const USUAL_DEADLINE_DAYS: u16 = 7;
+pub const LONGEST_DEADLINE_DAYS: u16 = 3650;
 
 pub trait Settings: Serialize + DeserializeOwned {
     /// Refuses values that parse but cannot work.
@@ -23,11 +30,19 @@ pub trait Settings: Serialize + DeserializeOwned {
 }
 
 /// The parser would quote the whole line, which may hold the proxy's password.
-fn without_values(error: &toml::de::Error, text: &str) -> anyhow::Error {
+pub(crate) fn without_values(error: &toml::de::Error, text: &str) -> anyhow::Error {
     let number = text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|byte| *byte == b'\n').count();
     let line = text.lines().nth(number).unwrap_or_default().trim_start();
     let key: String = line.chars().take_while(|c| c.is_alphanumeric() || "_-".contains(*c)).collect();
-    anyhow::anyhow!("line {} (`{key}`): {}", number + 1, error.message())
+    let uncommented = line.split('#').next().unwrap_or_default();
+    let hint = match uncommented.chars().find(|c| !c.is_ascii() && !c.is_alphanumeric()) {
+        Some('‘'..='‟' | '«' | '»') => {
+            ". It has curly quotation marks, as word processors make: type plain ones".into()
+        }
+        Some(odd) => format!(". It has the character U+{:04X}: type the line again", u32::from(odd)),
+        None => String::new(),
+    };
+    anyhow::anyhow!("line {} (`{key}`): {}{hint}", number + 1, error.message())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +93,9 @@ pub struct OfficeSettings {
     pub proxy: Option<ProxySetting>,
     /// A PEM file, found from the office's folder. `https://` gateways are trusted by it, and not by the system's authorities.
     pub proxy_ca: Option<PathBuf>,
+    /// What headquarters has sent in place of that file.
+    #[serde(skip)]
+    pub proxy_ca_text: Option<String>,
     /// The always-on office that holds mail and receipts for this one while it is away.
     pub mailbox: Option<String>,
     /// What this office holds for each one that it is the mailbox of.
@@ -103,6 +121,11 @@ pub struct OfficeSettings {
     pub ledger_retention_days: u32,
     /// Past this size of `store.db`, the oldest ledgers are forgotten early.
     pub history_mb: u64,
+    /// For mail that is sent without a deadline.
+    pub default_deadline_days: Option<u16>,
+    /// The keys in which this file wins over the settings from headquarters.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub keep_local: Vec<String>,
 }
 
 /// The port that an office opens for its API, beside the socket in its folder.
@@ -155,6 +178,7 @@ impl Default for OfficeSettings {
             monthly_reserve_mb: None,
             proxy: None,
             proxy_ca: None,
+            proxy_ca_text: None,
             mailbox: None,
             mailbox_mb_per_office: 1024,
             memory_mb: 40,
@@ -167,6 +191,8 @@ impl Default for OfficeSettings {
             spares_give_way: false,
             ledger_retention_days: 90,
             history_mb: 65_536,
+            default_deadline_days: None,
+            keep_local: Vec::new(),
         }
     }
 }
@@ -186,7 +212,25 @@ impl OfficeSettings {
     }
 
     pub fn way_out(&self, folder: &Path) -> Result<Proxy> {
-        Proxy::choose(self.proxy.as_ref(), self.proxy_ca.as_ref().map(|file| folder.join(file)).as_deref())
+        let file = self.proxy_ca.as_ref().map(|file| folder.join(file));
+        let ca = self.proxy_ca_text.as_deref().map(Authorities::Text).or(file.as_deref().map(Authorities::File));
+        Proxy::choose(self.proxy.as_ref(), ca)
+    }
+
+    pub fn default_deadline(&self) -> Duration {
+        Duration::from_hours(24 * u64::from(self.default_deadline_days.unwrap_or(USUAL_DEADLINE_DAYS)))
+    }
+
+    /// Unless the settings say otherwise, a recipient that is away can fill only a quarter of the outbox.
+    pub fn outbox_limits(&self) -> Limits {
+        let bytes = |mb: u64| mb.saturating_mul(1 << 20);
+        let quarter = (bytes(self.outbox_mb) / 4).max(MAX_BODY as u64);
+        Limits {
+            messages: self.outbox_messages,
+            bytes: bytes(self.outbox_mb),
+            messages_per_recipient: self.outbox_messages_per_recipient.unwrap_or(self.outbox_messages.div_ceil(4)),
+            bytes_per_recipient: self.outbox_mb_per_recipient.map_or(quarter, bytes),
+        }
     }
 
     pub fn monthly_budget(&self) -> Option<MonthlyBudget> {
@@ -230,6 +274,13 @@ impl Settings for OfficeSettings {
         ensure!(self.outbox_messages_per_recipient != Some(0), "`outbox_messages_per_recipient` must be at least 1");
         ensure!(self.ledger_retention_days >= 1, "`ledger_retention_days` must be at least 1");
         ensure!(self.history_mb >= 1, "`history_mb` must be at least 1");
+        ensure!(
+            self.default_deadline_days.is_none_or(|days| (USUAL_DEADLINE_DAYS..=LONGEST_DEADLINE_DAYS).contains(&days)),
+            "`default_deadline_days` must be from {USUAL_DEADLINE_DAYS} to {LONGEST_DEADLINE_DAYS}"
+        );
+        if let Some(key) = self.keep_local.iter().find(|key| !crate::central::KEYS.contains(&key.as_str())) {
+            anyhow::bail!("`keep_local` lists {key:?}, which is no key that headquarters can set");
+        }
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 use crate::{explain, limits, office_id};
 use anyhow::{Context, Result, ensure};
 use splitmesh_api::{StoppedTokens, Suspension};
+use splitmesh_node::central::Central;
 use splitmesh_node::folder::{Folder, Lock};
 use splitmesh_node::member;
 use splitmesh_node::settings::OfficeSettings;
@@ -53,8 +54,8 @@ pub fn with_tokens<T>(
     let has_data = data.read_dir().into_iter().flatten().flatten().any(|file| file.file_name() != "lost+found");
     ensure!(has_data, "{} has no store, and so no tokens: put it back, restore it or start the office", data.display());
     let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
-    let outcome =
-        open_plain(folder, (identity, &roster), &folder.settings()?, incarnation).and_then(|(mut store, _)| {
+    let outcome = open_plain(folder, (identity, &roster), &Central::read(folder, identity)?.settings()?, incarnation)
+        .and_then(|(mut store, _)| {
             distrust_what_may_be_outdated(folder, &mut store, incarnation)?;
             act(&mut StoppedTokens::open(folder, &mut store)?)
         });

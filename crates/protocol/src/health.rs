@@ -138,6 +138,7 @@ mod tests {
             operators_to_spare: Some(4),
             waits: None,
             backlogs: None,
+            settings: None,
             reporter: None,
         }
     }

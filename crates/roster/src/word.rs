@@ -1,12 +1,19 @@
 //! A statement of the delegate that takes the place of its last one of that kind.
 
 use crate::error::require;
-use crate::keys::identity::Statement;
+use crate::keys::identity::{Settings, Statement};
 use crate::keys::signed::Signed;
 use crate::{Applied, Error, Identity, Roster, Signer};
+use serde::Serialize;
 use std::cmp::Ordering;
 
 impl Roster {
+    /// With its key of that epoch, which may be retired. Settings are no part of the roster.
+    pub fn delegate_signed_settings(&self, epoch: u32, words: &impl Serialize, signature: &[u8; 64]) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(signature).into();
+        self.key_of(Signer::Delegate, epoch).is_ok_and(|key| key.signed(self.network, &Settings(words), signature))
+    }
+
     /// The epoch and version that follow `last`.
     pub(crate) fn next_word(&self, delegate: &Identity, last: Option<u32>) -> Result<(u32, u32), Error> {
         let (key, last) = (self.charter().delegate, last.unwrap_or(0));

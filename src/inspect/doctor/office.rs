@@ -106,6 +106,17 @@ pub fn held_mail(waiting: &[(&str, &str)]) -> Vec<Finding> {
     causes.into_iter().filter_map(finding).collect()
 }
 
+pub fn settings(status: &Status) -> Option<Finding> {
+    let settings = status.settings.as_ref()?;
+    let detail = format!("the latest from headquarters: {}", crate::describe::settings(settings));
+    let advice =
+        "It runs earlier ones. Remove that cause, and if it refused them or went back, have them signed again.";
+    Some(match settings.why {
+        Some(_) => Finding::warning("settings", "settings_not_applied", detail, advice),
+        None => Finding::good("settings", detail),
+    })
+}
+
 pub fn roster_saved(status: &Status) -> Option<Finding> {
     let advice = "Check the folder's owner and the disk. The office tries again every 10 seconds.";
     status.roster_error.as_ref().map(|error| Finding::bad("roster", "roster_unsaved", error, advice))

@@ -108,6 +108,10 @@ fn with_folder(from: &Folder, new: &Newcomer, take_seat: impl FnOnce() -> Result
         to.create_settings(&settings)?;
         copy(&from.token_path(), &to.token_path())?;
         copy(&from.roster_path(), &to.roster_path())?;
+        // Its first start must not be without the office's gateways.
+        if from.signed_settings_path().exists() {
+            copy(&from.signed_settings_path(), &to.signed_settings_path())?;
+        }
         let is_inside = |path: &&PathBuf| path.components().all(|part| matches!(part, Component::Normal(_)));
         for path in std::collections::BTreeSet::from_iter(
             settings.tls_certificate.iter().chain(&settings.tls_key).filter(is_inside),

@@ -134,7 +134,7 @@ impl<'a> Plan<'a> {
             priority: letter.urgent.then_some(Priority::Urgent),
             ..Options::default()
         };
-        let mut draft = blank_draft_for(mail.api.office.id, access, options)?;
+        let mut draft = blank_draft_for(&mail.api, mail.api.office.id, access, options)?;
         let part = Part { letter: check_id(self.id)? as u64, index: part as u16, count: self.slices.len() as u16 };
         draft.content.envelope.part = Some(part).filter(|part| part.count > 1);
         Ok(draft)

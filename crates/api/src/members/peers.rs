@@ -3,6 +3,7 @@
 use crate::admin::roster::fellows::{self, Holding};
 use crate::error::{Error, Result};
 use crate::inbox::parts::Listener;
+use crate::settings::applying;
 use crate::state::Reports;
 use crate::support::exchange::{self, Tried, Try};
 use crate::{Api, App};
@@ -16,9 +17,10 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use splitmesh_node::central::Sheets;
 use splitmesh_node::runtime::{Failure, Peers};
 use splitmesh_protocol::store::Reason;
-use splitmesh_protocol::wire::{Backlog, RelayFinding};
+use splitmesh_protocol::wire::{Backlog, RelayFinding, SettingsReport};
 use splitmesh_protocol::{Activity, MessageId, Office};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
@@ -52,6 +54,8 @@ enum Question {
     RelayFindings,
     Backlogs,
     Exchange(Try),
+    TakeSettings(Sheets),
+    SettingsReport,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -191,6 +195,15 @@ pub async fn backlogs(api: &Api) -> Vec<Vec<Backlog>> {
     ask_all(api, &Question::Backlogs).await
 }
 
+pub async fn pass_settings_on(api: &Api, sheets: &Sheets) {
+    ask_all_heard::<()>(api, &Question::TakeSettings(sheets.clone())).await;
+}
+
+/// Of the other members that answer.
+pub async fn settings_reports(api: &Api) -> BTreeMap<u16, Option<SettingsReport>> {
+    ask_all_heard::<(u16, Option<SettingsReport>)>(api, &Question::SettingsReport).await.into_iter().collect()
+}
+
 /// At the member to which relays bring that office's reply.
 pub async fn exchange(api: &Api, attempt: Try) -> Tried {
     match api.office.peers.as_ref().zip(owner_of(api, attempt.office).filter(|owner| *owner != own_id(api))) {
@@ -286,6 +299,8 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
         }
         Question::Backlogs => postcard::to_stdvec(&office.ask(|office, _, now| office.backlogs(now)).await.ok()?),
         Question::Exchange(attempt) => postcard::to_stdvec(&exchange::try_here(api, attempt).await),
+        Question::TakeSettings(sheets) => postcard::to_stdvec(&applying::take_here(api, &sheets).await),
+        Question::SettingsReport => postcard::to_stdvec(&(own_id(api), applying::own_report(api))),
         Question::Reports => {
             let reports = office.ask(|office, _, _| office.health_reports().clone()).await.ok()?;
             postcard::to_stdvec(&serde_json::to_string(&reports).ok()?)

@@ -7,6 +7,7 @@ mod relays;
 use super::{health, waits};
 use crate::error::{Error, Result};
 use crate::inbox::rfc3339;
+use crate::settings::book;
 use crate::state::Reports;
 use crate::types::{Code, Fleet, FleetOffice, Trouble};
 use crate::{Api, App};
@@ -15,7 +16,7 @@ use splitmesh_protocol::wire::{Health, Waits};
 use std::time::SystemTime;
 
 /// Three reports in a row have not come.
-const SILENT_AFTER_S: u64 = 50 * 60;
+pub const SILENT_AFTER_S: u64 = 50 * 60;
 
 pub fn is_observer(api: &Api) -> bool {
     api.office.roster().observers().any(|id| id == api.office.id)
@@ -44,7 +45,7 @@ pub async fn json(api: App) -> Result<Json<Fleet>> {
 
 /// All but the day.
 async fn view(api: &Api, reports: &Reports, now_s: u64) -> Result<Fleet> {
-    let (relays, roster) = (relays::list(api).await?, api.office.roster());
+    let (relays, book, roster) = (relays::list(api).await?, book::load(api).unwrap_or_default(), api.office.roster());
     let offices = roster.offices().map(|(id, office)| {
         let health = reports.get(&id);
         FleetOffice {
@@ -66,6 +67,7 @@ async fn view(api: &Api, reports: &Reports, now_s: u64) -> Result<Fleet> {
             waiting: waits::named(&roster, health.and_then(|health| health.backlogs.as_deref()).unwrap_or_default()),
             silent_s: health.map(|health| now_s.saturating_sub(health.sent_at)),
             trouble: trouble(health, now_s).filter(|_| !office.revoked),
+            settings: book.standing_of(id, health).filter(|_| !office.revoked),
         }
     });
     let offices = Vec::from_iter(offices);

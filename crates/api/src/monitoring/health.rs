@@ -3,6 +3,7 @@
 use super::{status, waits};
 use crate::Api;
 use crate::error::Result;
+use crate::settings::applying;
 use crate::state::Reports;
 use crate::types::Status;
 use splitmesh_protocol::wire::{Backlog, Health};
@@ -41,7 +42,7 @@ pub async fn report(api: Arc<Api>) {
             Ok(status) => {
                 let backlogs = Backlog::summary(waits::backlogs(&api).await.unwrap_or_default());
                 let held_up = BTreeSet::from_iter(backlogs.iter().map(|backlog| (backlog.to, backlog.reason())));
-                let health = health_of(&api, &status, backlogs);
+                let health = Health { settings: applying::report(&api).await, ..health_of(&api, &status, backlogs) };
                 let signals = Some((
                     observers.clone(),
                     status.office.links_up > 0,
@@ -50,6 +51,7 @@ pub async fn report(api: Arc<Api>) {
                     health.disk_failing,
                     health.budget_spent,
                     health.operators_to_spare,
+                    health.settings,
                 ));
                 if told != signals {
                     (told, pause, due) = (signals, FIRST_PAUSE, Instant::now());
@@ -91,6 +93,7 @@ fn health_of(api: &Api, status: &Status, backlogs: Vec<Backlog>) -> Health {
         operators_to_spare: office.margin.operators,
         waits: Some(waits::of_last_hour(api)).filter(|waits| waits.count() > 0),
         backlogs: Some(backlogs).filter(|backlogs| !backlogs.is_empty()),
+        settings: None,
         reporter: None,
     }
 }

@@ -84,6 +84,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
         group: api.group(),
         traffic: api.traffic.status(),
         gateways: api.proxy.status(),
+        settings: crate::settings::applying::status(api),
         roster_error,
         warnings,
     })

@@ -117,7 +117,7 @@ impl Audience {
         }
         let (selection, compress) =
             (Selection { site: options.site.take(), group: options.group.take() }, options.compress);
-        let blank = send::blank_draft_for(api.office.id, access, options)?;
+        let blank = send::blank_draft_for(api, api.office.id, access, options)?;
         selection.require_confirmed_rules(api).await?;
         Ok(Self { offices: selection.offices(&api.office), selection, compress, blank })
     }

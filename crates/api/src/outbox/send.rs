@@ -22,6 +22,7 @@ use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
 use splitmesh_node::runtime::Failure;
+use splitmesh_node::settings::{LONGEST_DEADLINE_DAYS, USUAL_DEADLINE_DAYS};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Content, Draft, Refusal, RetryKey};
 use splitmesh_roster::OfficeId;
@@ -31,8 +32,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
-const LONGEST_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+pub const USUAL_DEADLINE: Duration = Duration::from_hours(24 * USUAL_DEADLINE_DAYS as u64);
+const LONGEST_DEADLINE: Duration = Duration::from_hours(24 * LONGEST_DEADLINE_DAYS as u64);
 const MAX_KEY_LEN: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
@@ -100,7 +101,7 @@ impl Addressed {
             Some(id) => recipient_by_id(api, &id)?,
             None => or_earlier_recipient(api, access, recipient(api, &options), &name, key.as_deref()).await?,
         };
-        Ok(Self { compress: options.compress, blank: blank_draft_for(to, access, options)?, name, key })
+        Ok(Self { compress: options.compress, blank: blank_draft_for(api, to, access, options)?, name, key })
     }
 
     /// For a body that is not in it.
@@ -281,7 +282,7 @@ pub async fn batch(
             or_earlier_recipient(&api, &access, named, &name, key.as_deref()).await.map_err(in_part)?
         };
         let compress = options.compress;
-        let mut draft = fill(blank_draft_for(to, &access, options).map_err(in_part)?, key.as_deref(), body);
+        let mut draft = fill(blank_draft_for(&api, to, &access, options).map_err(in_part)?, key.as_deref(), body);
         draft.content = compressed_if(compress, draft.content).await?;
         drafts.push(draft);
         names.push(name);
@@ -398,7 +399,7 @@ fn recipient_by_id(api: &Api, text: &str) -> Result<OfficeId> {
 }
 
 /// All that can be checked before the body is read.
-pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Result<Draft> {
+pub fn blank_draft_for(api: &Api, to: OfficeId, access: &Access, options: Options) -> Result<Draft> {
     if options.site.is_some() || options.group.is_some() {
         return Err(Error::bad_request("only a bulletin goes to a `site` or a `group`: see /v1/bulletins"));
     }
@@ -407,7 +408,7 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
     }
     let channel = options.channel.map(params::channel).transpose()?.flatten();
     access.require_channel(Way::Send, channel.as_deref())?;
-    let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
+    let deadline = options.deadline_s.map_or(api.settings.default_deadline(), |seconds| seconds.0);
     if deadline.is_zero() || deadline > LONGEST_DEADLINE {
         return Err(Error::bad_request("`deadline_s` must be over 0, and at most 10 years"));
     }

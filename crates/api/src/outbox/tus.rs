@@ -321,8 +321,9 @@ async fn finish(api: &Api, access: &Access, id: UploadId, len: u32) -> Result<Me
         tokio::task::yield_now().await;
     }
     let of_body = compared.map(ResumableHasher::finish).or(fingerprint.finish());
-    let draft = Addressed { compress: options.compress, blank: send::blank_draft_for(to, access, options)?, name, key }
-        .draft(of_body);
+    let draft =
+        Addressed { compress: options.compress, blank: send::blank_draft_for(api, to, access, options)?, name, key }
+            .draft(of_body);
     Ok(send::admit(api, vec![draft], Some(Staged { upload: id, len, salt }), ()).await?[0].id())
 }
 

@@ -76,6 +76,10 @@ pub async fn answer(api: &Arc<Api>, question: Option<Question>) -> Answer {
         (Some(Question::Status), _) => own_status(api).await.map(|status| Answer::Status(status.into())),
         (Some(Question::Doctor), Some(doctor)) => examine(api, doctor).await.map(Answer::Doctor),
         (Some(Question::Message { id }), _) => message(api, &id).await.map(Answer::Message),
+        (Some(Question::Settings { sheets }), _) => {
+            crate::settings::applying::take(api, sheets).await;
+            Ok(Answer::SettingsHeard)
+        }
         (Some(Question::Doctor), None) | (None, _) => Ok(Answer::UnknownQuestion),
     };
     answer.unwrap_or_else(|error| Answer::Failed(error.error))

@@ -53,6 +53,7 @@ pub fn status(status: Status) -> Status {
         group,
         traffic,
         gateways,
+        settings,
         roster_error,
         warnings,
     } = status;
@@ -68,6 +69,8 @@ pub fn status(status: Status) -> Status {
         traffic,
         // They have no login, and a failure quotes only the gateway.
         gateways,
+        // Headquarters has signed the values, and `why` is in fixed words.
+        settings,
         roster_error: withheld(roster_error),
         warnings: warnings.into_iter().map(warning).collect(),
     }

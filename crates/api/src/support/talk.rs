@@ -4,6 +4,7 @@
 use crate::types::{Code, Diagnosis, RemoteMessage, RemoteStatus};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use splitmesh_node::central::Sheets;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "ask", rename_all = "snake_case")]
@@ -11,6 +12,7 @@ pub enum Question {
     Status,
     Doctor,
     Message { id: String },
+    Settings { sheets: Sheets },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +21,8 @@ pub enum Answer {
     Status(Box<RemoteStatus>),
     Doctor(Diagnosis),
     Message(RemoteMessage),
+    /// What has become of them is in its next report.
+    SettingsHeard,
     UnknownQuestion,
     /// Without its text, which nobody has vetted.
     Failed(Code),
@@ -30,6 +34,7 @@ impl Question {
             Self::Status => "status",
             Self::Doctor => "doctor",
             Self::Message { .. } => "message",
+            Self::Settings { .. } => "settings",
         }
     }
 }
@@ -62,7 +67,7 @@ mod tests {
     #[test]
     fn a_later_versions_field_is_skipped_and_its_question_can_be_declined() {
         assert_eq!(read_request(&write(7, &json!({ "ask": "status", "more": 1 }))), Some(Question::Status));
-        let unknown = write(7, &json!({ "ask": "settings", "signed": "00" }));
+        let unknown = write(7, &json!({ "ask": "weather", "signed": "00" }));
         assert_eq!((exchange_of(&unknown), read_request(&unknown)), (Some(7), None));
     }
 }

@@ -1,6 +1,6 @@
 //! What an observer shows of other offices.
 
-use super::{Priority, State, Status};
+use super::{FleetSettings, Priority, State, Status};
 use serde::{Deserialize, Serialize};
 
 /// The answer to `GET /v1/fleet`.
@@ -56,6 +56,8 @@ pub struct FleetOffice {
     /// Since its last report, by the relays' clocks.
     pub silent_s: Option<u64>,
     pub trouble: Option<Trouble>,
+    /// `None` if it has none from headquarters, and needs none.
+    pub settings: Option<FleetSettings>,
 }
 
 /// The worst that is known of an office.

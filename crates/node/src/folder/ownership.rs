@@ -50,7 +50,13 @@ impl Folder {
     }
 
     fn check_access_of(&self, user: u32, may: impl Fn(&Path, &Metadata, Access) -> bool) -> Result<(), ForeignFile> {
-        let read = [self.identity_path(), self.settings_path(), self.token_path(), self.seat_path()];
+        let read = [
+            self.identity_path(),
+            self.settings_path(),
+            self.signed_settings_path(),
+            self.token_path(),
+            self.seat_path(),
+        ];
         let written = [self.roster_path(), self.starts_path()].into_iter().chain(tree(&self.data_path()));
         // A group or an access list may open it to the node, which cannot be told from here.
         let secret = match self.key_place() {

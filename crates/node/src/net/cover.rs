@@ -16,11 +16,21 @@ use std::sync::Arc;
 /// Several times a system's whole bundle.
 const LONGEST_FILE: u64 = 4 << 20;
 
+/// Certificates in PEM.
+#[derive(Clone, Copy)]
+pub enum Authorities<'a> {
+    File(&'a Path),
+    Text(&'a str),
+}
+
 /// Trusts only what `ca` holds, or without it the system's authorities. All else is the library's default, so that the
 /// hello is that of any program that uses it.
-pub fn client_config(ca: Option<&Path>) -> Result<Arc<ClientConfig>> {
+pub fn client_config(ca: Option<Authorities>) -> Result<Arc<ClientConfig>> {
     let trusted = match ca {
-        Some(path) => read_certificates(path).with_context(|| format!("`proxy_ca`: cannot use {}", path.display()))?,
+        Some(Authorities::Text(text)) => parse_certificates(text.as_bytes()).context("cannot use `proxy_ca`")?,
+        Some(Authorities::File(path)) => {
+            read_certificates(path).with_context(|| format!("`proxy_ca`: cannot use {}", path.display()))?
+        }
         None => rustls_native_certs::load_native_certs().certs,
     };
     let mut roots = RootCertStore::empty();
@@ -44,7 +54,11 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let mut text = Vec::new();
     std::fs::File::open(path)?.take(LONGEST_FILE + 1).read_to_end(&mut text)?;
     ensure!(text.len() as u64 <= LONGEST_FILE, "it is longer than {} MiB", LONGEST_FILE >> 20);
-    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+    parse_certificates(&text)
+}
+
+fn parse_certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     let certificates: Vec<_> = CertificateDer::pem_slice_iter(text).collect::<Result<_, _>>()?;
     ensure!(!certificates.is_empty(), "it has no line -----BEGIN CERTIFICATE-----, so it is not PEM in ASCII or UTF-8");
     for certificate in &certificates {

@@ -1,6 +1,6 @@
 //! Which gateways, if any, an office's connections go through.
 
-use super::cover::client_config;
+use super::cover::{Authorities, client_config};
 use super::gateway::Gateway;
 use super::standings::Standings;
 use super::tunnel::Tunnel;
@@ -12,7 +12,6 @@ use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
-use std::path::Path;
 use std::sync::Arc;
 
 const VARIABLES: [&str; 4] = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"];
@@ -104,15 +103,15 @@ struct Shared {
 }
 
 impl Proxy {
-    /// From the `proxy` setting, or without one from the environment. `ca` is the file of `proxy_ca`.
-    pub fn choose(setting: Option<&ProxySetting>, ca: Option<&Path>) -> Result<Self> {
+    /// From the `proxy` setting, or without one from the environment. `ca` is `proxy_ca`.
+    pub fn choose(setting: Option<&ProxySetting>, ca: Option<Authorities>) -> Result<Self> {
         match setting {
             Some(setting) => Self::new(setting.gateways()?, None, ca),
             None => Self::from_variables(|name| std::env::var(name).ok(), ca),
         }
     }
 
-    fn from_variables(read: impl Fn(&str) -> Option<String>, ca: Option<&Path>) -> Result<Self> {
+    fn from_variables(read: impl Fn(&str) -> Option<String>, ca: Option<Authorities>) -> Result<Self> {
         let find = |name: &'static str| Some((name, read(name).filter(|value| !value.is_empty())?));
         let Some((name, url)) = VARIABLES.into_iter().find_map(find) else { return Ok(Self::default()) };
         let gateway = Gateway::parse(&url).with_context(|| format!("cannot use {name}"))?;
@@ -121,7 +120,7 @@ impl Proxy {
         Self::new(vec![gateway], Some(matcher), ca)
     }
 
-    fn new(gateways: Vec<Gateway>, exceptions: Option<Matcher>, ca: Option<&Path>) -> Result<Self> {
+    fn new(gateways: Vec<Gateway>, exceptions: Option<Matcher>, ca: Option<Authorities>) -> Result<Self> {
         let tls = gateways.iter().any(|it| it.name.is_some()).then(|| client_config(ca)).transpose()?;
         let standings = Mutex::new(Standings::of(gateways.len()));
         Ok(Self(Arc::new(Shared { gateways, tls, exceptions: exceptions.map(Arc::new), standings })))

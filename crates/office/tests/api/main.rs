@@ -19,6 +19,7 @@ mod outbox;
 mod page;
 mod revoking;
 mod scopes;
+mod settings;
 mod surface;
 mod upgrade;
 mod uploads;

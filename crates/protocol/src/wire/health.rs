@@ -43,9 +43,28 @@ pub struct Health {
     #[n(12)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backlogs: Option<Vec<Backlog>>,
+    /// `None` until headquarters has given it any, and before version 0.8.
+    #[n(13)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settings: Option<SettingsReport>,
     /// The start of the key that it came under, which the observer notes. One before 0.7 did not.
     #[cbor(skip)]
     pub reporter: Option<u32>,
+}
+
+/// How far an office has got with its settings from headquarters. Only the drivers know what the numbers mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct SettingsReport {
+    /// These three are of the latest that it has been given.
+    #[n(0)]
+    pub fingerprint: u64,
+    #[n(1)]
+    pub stage: u8,
+    #[n(2)]
+    pub latest_at: u64,
+    /// When the last of those that it runs was signed, in Unix seconds.
+    #[n(3)]
+    pub running_at: Option<u64>,
 }
 
 impl Health {

@@ -34,7 +34,7 @@ pub use frame::{
     Assignment, Caveats, Frame, FrameError, Malformed, MuteTarget, ProgramVersion, Refusal, StartRank, Timetable,
     UnlistedAnchor, forward_header,
 };
-pub use health::Health;
+pub use health::{Health, SettingsReport};
 pub use jamming::{Echo, Findings, RelayFinding, Sequel, ShareFaults, Waybill};
 pub use manifest::{Manifest, TransferId};
 pub(crate) use outgoing::ShareHead;

@@ -52,6 +52,14 @@ impl<T: Serialize> Statement for Mail<'_, T> {
     const PURPOSE: &'static str = "splitmesh mail";
 }
 
+/// What the delegate says of some offices' settings.
+#[derive(Serialize)]
+pub(crate) struct Settings<'a, T>(pub &'a T);
+
+impl<T: Serialize> Statement for Settings<'_, T> {
+    const PURPOSE: &'static str = "splitmesh settings";
+}
+
 pub(crate) fn short_hash(hash: [u8; 32]) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|at| hash[at]))
 }
@@ -160,6 +168,10 @@ impl Identity {
 
     pub fn sign_mail(&self, network: NetworkId, words: &impl Serialize) -> [u8; 64] {
         ed25519_dalek::Signature::from(self.sign(network, &Mail(words))).to_bytes()
+    }
+
+    pub fn sign_settings(&self, network: NetworkId, words: &impl Serialize) -> [u8; 64] {
+        ed25519_dalek::Signature::from(self.sign(network, &Settings(words))).to_bytes()
     }
 
     pub(crate) fn sign(&self, network: NetworkId, statement: &impl Statement) -> Signature {

@@ -17,6 +17,9 @@ pub async fn add(api: &Api, metrics: &mut Metrics) -> Result<()> {
     add_health(api, &reports, metrics);
     add_waits(&fleet, metrics);
     add_relays(&fleet.relays, metrics);
+    let states = fleet.by_settings().into_iter().map(|(state, offices)| (state.to_string(), offices.len()));
+    let help = "Offices by how far they have got with their settings from headquarters.";
+    metrics.gauges("splitmesh_fleet_settings_offices", help, "state", states);
     Ok(())
 }
 

@@ -17,6 +17,7 @@ mod listed;
 mod network;
 mod operator;
 mod publishing;
+mod relay_change;
 mod review;
 mod root;
 mod roster;

@@ -2,6 +2,7 @@
 
 use super::import::Links;
 use super::joining::newcomer::{self, JoinArgs};
+use super::relay_change::RelayChange;
 use super::sites::{NewSites, Sites};
 use super::{Report, files, key, operator_named, reception, roster};
 use anyhow::{Context, Result, ensure};
@@ -10,18 +11,19 @@ use serde_json::json;
 use splitmesh_flow::Slot;
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::{ApiPort, OfficeSettings, RelaySettings, Settings};
-use splitmesh_roster::{Enrolment, NetworkId, PublicKey, RelayEntry, Roster, check_address, file};
+use splitmesh_roster::{Enrolment, Identity, NetworkId, PublicKey, RelayEntry, Roster, check_address, file};
 use std::io::Read;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
+pub const REQUEST_FILE: &str = "request";
 const REQUEST_PREFIX: &str = "relay1-";
 const USUAL_MBIT_S: u32 = 1000;
 const USUAL_PORT: u16 = 7400;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make an office's folder, and print the public key for the delegate to enrol
+    /// Make an office's folder, and print the public key for the delegate to enrol. Safe to repeat
     Office {
         /// The new folder
         #[arg(long)]
@@ -49,6 +51,9 @@ pub enum Command {
         /// Which of the operator's slots it takes, from 0
         #[arg(long, required_unless_present = "join")]
         slot: Option<u16>,
+        /// The folder holds that slot's relay already: print the request for these new details, with the same key
+        #[arg(long, conflicts_with = "join")]
+        change: bool,
         #[command(flatten)]
         joining: JoinArgs,
         #[command(flatten)]
@@ -65,7 +70,7 @@ pub enum Command {
 pub struct RelayDetails {
     /// Where others reach it, as host:port. Needed unless it replaces a relay and keeps that one's
     #[arg(long)]
-    address: Option<String>,
+    pub address: Option<String>,
     /// Another host:port that leads to it, usually on port 443, or "none" [default: the old relay's, with its address]
     #[arg(long, value_name = "ADDRESS")]
     second_address: Option<String>,
@@ -77,7 +82,7 @@ pub struct RelayDetails {
     metrics: Option<SocketAddr>,
     /// What logs call it [default: the old relay's, or OPERATOR-SLOT]
     #[arg(long)]
-    name: Option<String>,
+    pub name: Option<String>,
     /// Its region or data centre [default: the old relay's]
     #[arg(long)]
     site: Option<String>,
@@ -100,41 +105,43 @@ pub struct RelayOrder {
 /// What an operator asks of a relay's host. Neither direction carries a secret.
 #[derive(Serialize, Deserialize)]
 pub enum Errand {
-    Create { dir: PathBuf, order: Box<RelayOrder> },
-    Install { dir: PathBuf, roster: Vec<u8> },
+    Create {
+        dir: PathBuf,
+        order: Box<RelayOrder>,
+    },
+    Install {
+        dir: PathBuf,
+        roster: Vec<u8>,
+    },
+    Change {
+        dir: PathBuf,
+        change: Box<RelayChange>,
+    },
+    /// Its answer is empty if the folder has none.
+    ShowKey {
+        dir: PathBuf,
+    },
 }
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Office { dir, api, links, lock } => {
-            let usual = OfficeSettings::default();
-            let settings =
-                OfficeSettings { api: Some(api), links: links.map_or(usual.links, |links| links.0), ..usual };
-            settings.validate()?;
-            let folder = Folder::at(dir);
-            let key_path = folder.identity_path();
-            ensure!(!key_path.exists(), "{} already exists, and is never overwritten", key_path.display());
-            let lock = lock.or_ask()?;
-            folder.create_if_packaged().with_context(|| format!("cannot make {}", folder.path().display()))?;
-            let key = key::create_locked(&folder, &lock)?;
-            folder.create_settings(&settings)?;
-            folder.prepare_first_store()?;
-            folder.create_token()?;
-            match folder.key_place()? {
-                None => remark!("Note: {}. {}", key::UNLOCKED_RISK, key::UNLOCKED_ADVICE),
-                Some(place) => remark!("{}", key::start_advice(&place)),
-            }
-            remark!(
-                "Keep what `splitmesh key recovery` prints away from this machine: a successor needs it to open backups."
-            );
-            Ok(key::report(key))
-        }
-        Command::Relay { dir, roster: Some(roster), operator: Some(operator), slot: Some(slot), details, .. } => {
+        Command::Office { dir, api, links, lock } => office(&Folder::at(dir), api, links, lock).map(key::report),
+        Command::Relay {
+            dir,
+            roster: Some(roster),
+            operator: Some(operator),
+            slot: Some(slot),
+            change,
+            details,
+            ..
+        } => {
             let roster = files::read(&roster)?;
             let slot = Slot { operator: operator_named(roster.charter(), &operator)?, index: slot };
+            if change {
+                return details.change(&roster, slot)?.carry_out(&Folder::at(dir));
+            }
             let report = create_relay(&Folder::at(&dir), details.order(&roster, slot)?)?;
-            roster::update(&Folder::at(dir), &roster, false)?;
-            Ok(report)
+            give_roster(&Folder::at(dir), &roster).map(|_| report)
         }
         Command::Relay { dir, joining, details, .. } => newcomer::run(joining, &dir, &details),
         Command::Reception(args) => reception::init(args),
@@ -148,19 +155,64 @@ pub fn run(command: Command) -> Result<Report> {
     }
 }
 
+/// The key comes last, so that a folder with one is whole, and one without can be finished.
+fn office(folder: &Folder, api: ApiPort, links: Option<Links>, lock: key::LockChoice) -> Result<PublicKey> {
+    let (usual, dir, links) = (OfficeSettings::default(), folder.path().display(), links.map(|links| links.0));
+    let settings = OfficeSettings { api: Some(api), links: links.unwrap_or(usual.links), ..usual };
+    settings.validate()?;
+    let own = folder.settings::<OfficeSettings>();
+    if folder.identity_path().exists() {
+        let own =
+            own.with_context(|| format!("{dir} has a key, which is never overwritten, and no office's settings"))?;
+        let is_same = (api == ApiPort::NoneOfItsOwn || own.api == Some(api)) && links.is_none_or(|it| it == own.links);
+        ensure!(is_same, "{dir} is an office already, with another `api` or `links`: edit its settings.toml");
+        let key = lock.key_made_earlier(folder)?;
+        let is_revoked = folder.roster_path().exists() && folder.roster()?.was_revoked(&key);
+        ensure!(!is_revoked, "the key in {dir} was revoked, and is never overwritten: give a new folder");
+        return Ok(key);
+    }
+    let lock = lock.or_ask()?;
+    folder.create_if_packaged().with_context(|| format!("cannot make {dir}"))?;
+    let (identity, lock) = (Identity::generate()?, lock.secret(folder)?);
+    if folder.roster_path().exists() || own.ok().as_ref() != Some(&settings) {
+        folder.create_settings(&settings)?;
+    }
+    if !folder.data_path().join(splitmesh_store::FIRST_STORE_MARK).exists() {
+        folder.prepare_first_store()?;
+    }
+    if !folder.token_path().exists() {
+        folder.create_token()?;
+    }
+    folder.create_locked_identity(&identity, lock.as_ref())?;
+    match &lock {
+        None => remark!("Note: {}. {}", key::UNLOCKED_RISK, key::UNLOCKED_ADVICE),
+        Some((place, _)) => remark!("{}", key::start_advice(place)),
+    }
+    remark!("Keep what `splitmesh key recovery` prints away from this machine: a successor needs it to open backups.");
+    Ok(identity.public())
+}
+
+/// A repeated command finds the relay enrolled, and perhaps already running.
+fn give_roster(folder: &Folder, offered: &Roster) -> Result<Report> {
+    let key = folder.identity()?.public();
+    if folder.lock().is_err() && folder.roster().is_ok_and(|held| held.member(&key).is_some()) {
+        return Ok(key::report(key));
+    }
+    roster::update(folder, offered, false)
+}
+
 impl Errand {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Create { dir, order } => create_relay(&Folder::at(dir), *order),
             Self::Install { dir, roster } => {
-                let (folder, offered) = (Folder::at(dir), Roster::verified(&file::decode_updates(&roster)?)?);
-                // A repeated command finds the relay enrolled, and perhaps already running.
-                let key = folder.identity()?.public();
-                if folder.lock().is_err() && folder.roster().is_ok_and(|held| held.member(&key).is_some()) {
-                    return Ok(key::report(key));
-                }
-                roster::update(&folder, &offered, false)
+                give_roster(&Folder::at(dir), &Roster::verified(&file::decode_updates(&roster)?)?)
             }
+            Self::Change { dir, change } => change.carry_out(&Folder::at(dir)),
+            Self::ShowKey { dir } if Folder::at(&dir).identity_path().exists() => {
+                Ok(key::report(Folder::at(dir).identity()?.public()))
+            }
+            Self::ShowKey { .. } => Ok(Report::new("", json!({}))),
         }
     }
 }
@@ -173,6 +225,21 @@ impl RelayDetails {
         self.site.get_or_insert_default();
         self.mbit_s.get_or_insert(USUAL_MBIT_S);
         self
+    }
+
+    /// What is not given stays, the second address too.
+    pub fn change(mut self, roster: &Roster, slot: Slot) -> Result<RelayChange> {
+        let before = roster.relay(slot).with_context(|| format!("slot {} has no relay", slot.index))?.clone();
+        self.second_address = self.second_address.or(before.second_address.clone());
+        let (listen, metrics) = (self.listen, self.metrics);
+        Ok(RelayChange {
+            network: roster.network(),
+            slot,
+            before,
+            after: self.order(roster, slot)?.entry,
+            listen,
+            metrics,
+        })
     }
 
     /// Fills the gaps from the relay that holds the slot now.
@@ -197,19 +264,22 @@ impl RelayDetails {
         };
         entry.validate()?;
         let listen = self.listen.map_or_else(|| listener_for(&entry.address), Ok)?;
-        let second_listen = entry.second_address.as_deref().map(listener_for).transpose()?;
-        // An open listener already serves a second address on its own port.
-        let is_served =
-            |second: &SocketAddr| *second == listen || second.port() == listen.port() && listen.ip().is_unspecified();
-        let second_listen = second_listen.filter(|second| !is_served(second));
+        let second_listen = second_listener(&entry, listen)?;
         let settings = RelaySettings { listen, second_listen, metrics: self.metrics };
         settings.validate()?;
         Ok(RelayOrder { network: roster.network(), slot, entry, settings })
     }
 }
 
+/// An open listener already serves a second address on its own port.
+pub fn second_listener(entry: &RelayEntry, listen: SocketAddr) -> Result<Option<SocketAddr>> {
+    let is_served =
+        |second: &SocketAddr| *second == listen || second.port() == listen.port() && listen.ip().is_unspecified();
+    Ok(entry.second_address.as_deref().map(listener_for).transpose()?.filter(|second| !is_served(second)))
+}
+
 /// A public address is often not the host's own, so only a loopback one is bound as it stands.
-fn listener_for(address: &str) -> Result<SocketAddr> {
+pub fn listener_for(address: &str) -> Result<SocketAddr> {
     check_address(address)?;
     Ok(match address.parse::<SocketAddr>() {
         Ok(exact) if exact.ip().is_loopback() => exact,
@@ -221,7 +291,7 @@ fn listener_for(address: &str) -> Result<SocketAddr> {
 
 /// Safe to repeat. The folder keeps its request, because a key must never ask for a second slot.
 pub fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
-    let kept = folder.path().join("request");
+    let kept = folder.path().join(REQUEST_FILE);
     let is_new = !kept.exists();
     // The settings come first, since they show that a key with no request is from a run of this that was cut off.
     let was_begun =
@@ -243,15 +313,24 @@ pub fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
         drop(folder.lock()?);
     }
     let entry = RelayEntry { key: identity.public(), ..order.entry };
-    let enrolment = Enrolment::new(&identity, order.network, order.slot, entry);
-    let request = format!("{REQUEST_PREFIX}{}", hex::encode(postcard::to_stdvec(&enrolment)?));
+    let report = request_report(&Enrolment::new(&identity, order.network, order.slot, entry))?;
+    let request = report.text();
     if is_new {
         splitmesh_durable::replace(&kept, splitmesh_durable::Access::Public, request.as_bytes())
             .with_context(|| format!("cannot write {}", kept.display()))?;
     }
     let is_same = std::fs::read_to_string(&kept)? == request;
-    ensure!(is_same, "{} already holds another relay: give each relay a new folder", folder.path().display());
-    Ok(Report::new(&request, json!({ "key": identity.public().to_string(), "request": request })))
+    ensure!(
+        is_same,
+        "{} already holds another relay: give each relay a new folder, or `operator change` that one",
+        folder.path().display()
+    );
+    Ok(report)
+}
+
+pub fn request_report(enrolment: &Enrolment) -> Result<Report> {
+    let request = format!("{REQUEST_PREFIX}{}", hex::encode(postcard::to_stdvec(enrolment)?));
+    Ok(Report::new(&request, json!({ "key": enrolment.entry.key.to_string(), "request": request })))
 }
 
 pub fn parse_request(text: &str) -> Result<Enrolment> {

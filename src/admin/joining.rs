@@ -4,7 +4,7 @@
 
 pub mod door;
 pub mod newcomer;
-mod roll;
+pub mod roll;
 pub mod service;
 pub mod tokens;
 

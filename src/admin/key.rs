@@ -25,7 +25,7 @@ const CHOICES: &str =
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a key in a new folder, and print its public half
+    /// Make a key in a new folder, and print its public half. A repeat prints the same
     New {
         /// The folder to keep it in
         #[arg(long)]
@@ -91,6 +91,23 @@ pub struct LockChoice {
 }
 
 impl LockChoice {
+    /// For a command that is repeated. Its maker must not be left to think that the key has a lock which it lacks.
+    pub fn key_made_earlier(&self, folder: &Folder) -> Result<PublicKey> {
+        let (LockArgs { passphrase, key_file, credential }, dir) = (&self.lock, folder.path().display());
+        let by_file = key_file.as_ref().map(std::path::absolute).transpose()?.map(KeyPlace::File);
+        let asked = by_file
+            .or(credential.as_ref().map(|_| KeyPlace::Credential))
+            .or(passphrase.then_some(KeyPlace::Passphrase));
+        ensure!(
+            asked.is_none() || asked == folder.key_place()?,
+            "{dir} has a key, which is never overwritten, and it is not locked in that way: use `splitmesh key lock`"
+        );
+        let identity =
+            credential.as_ref().map_or_else(|| folder.identity(), |file| folder.unlock(Secret::from_file(file)?))?;
+        remark!("splitmesh: {dir} has this key already, so nothing was made. A new key needs a new folder.");
+        Ok(identity.public())
+    }
+
     pub fn or_ask(self) -> Result<LockArgs> {
         let Self { lock, unlocked } = self;
         let may_be_unlocked = unlocked || std::env::var_os("SPLITMESH_UNLOCKED").is_some_and(|value| value == "1");
@@ -185,6 +202,11 @@ fn secret_in(path: &Path, folder: &Folder) -> Result<Secret> {
 pub fn run(command: Command) -> Result<Report> {
     let done = |words: &str| Ok(Report::new(words, json!({})));
     match command {
+        Command::New { dir, lock } if Folder::at(&dir).identity_path().exists() => {
+            let folder = Folder::at(&dir);
+            ensure!(!folder.settings_path().exists(), "{} has a node's key, which is never overwritten", dir.display());
+            lock.key_made_earlier(&folder).map(report)
+        }
         Command::New { dir, lock } => Ok(report(create_locked(&Folder::at(dir), &lock.or_ask()?)?)),
         Command::Show(Holder { dir }) => Ok(report(Folder::at(dir).identity()?.public())),
         Command::Lock { holder: Holder { dir }, lock } => {

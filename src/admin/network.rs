@@ -3,7 +3,7 @@
 use super::draft::Draft;
 use super::rotation::TheftArgs;
 use super::{Report, operator_named, review, root};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use splitmesh_flow::{Policy, SharingKind};
 use splitmesh_roster::names::Twins;
 use splitmesh_roster::{Charter, OperatorEntry, PublicKey, Roots, Signer};
@@ -149,10 +149,15 @@ pub struct OperatorChange {
 pub fn run(command: Command) -> Result<Report> {
     match command {
         Command::Create { file, name, roots, delegate } => {
-            ensure!(!file.exists(), "{} already exists, and is not overwritten", file.display());
             let charter = Charter::first(name, roots.into(), Policy::default(), delegate);
             ensure!(charter.sharing() == SharingKind::Full, "only `set-policy` may give a name that ending");
-            keep(&Draft::first(charter), &file)
+            if !file.exists() {
+                return keep(&Draft::first(charter), &file);
+            }
+            let founders = |it: &Charter| (it.name().to_owned(), it.roots.clone(), it.delegate.key);
+            let draft = Draft::open(&file).ok().filter(|draft| founders(&draft.proposal.charter) == founders(&charter));
+            let draft = draft.with_context(|| format!("{} already exists, and is not overwritten", file.display()))?;
+            Ok(unchanged(&draft, &file))
         }
         Command::Edit(edit) => edit.run(),
         Command::Review { file } => Ok(review::review(&Draft::open(&file)?)),
@@ -170,6 +175,11 @@ impl Edit {
     fn run(self) -> Result<Report> {
         match self {
             Self::AddOperator { target, name, key, slots, seeds } => target.edit(|charter| {
+                let is_same =
+                    |it: &OperatorEntry| (&it.name, it.signer.key, it.slots, &it.seeds) == (&name, key, slots, &seeds);
+                if charter.operators.iter().any(|it| is_same(it) && !it.removed) {
+                    return Ok(());
+                }
                 let mut twins = Twins::default();
                 charter.operators.iter().for_each(|operator| _ = twins.add(&operator.name, operator.name.clone()));
                 if let Some(twin) = twins.add(&name, name.clone()) {
@@ -227,7 +237,16 @@ fn operator_mut<'a>(charter: &'a mut Charter, name: &str) -> Result<&'a mut Oper
 
 impl Target {
     fn edit(&self, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<Report> {
-        self.redraft(|draft| change(&mut draft.proposal.charter).map(|()| Vec::new()))
+        let draft = Draft::open(&self.file)?;
+        let mut charter = draft.proposal.charter.clone();
+        change(&mut charter)?;
+        if charter == draft.proposal.charter {
+            return Ok(unchanged(&draft, &self.file));
+        }
+        self.redraft(|draft| {
+            draft.proposal.charter = charter;
+            Ok(Vec::new())
+        })
     }
 
     /// `change` returns notes for the report.
@@ -241,6 +260,14 @@ impl Target {
         report.lines.extend(notes);
         Ok(report)
     }
+}
+
+/// The file is left as it is, since one that is signed would otherwise gain an empty draft.
+fn unchanged(draft: &Draft, file: &Path) -> Report {
+    let mut report = review::review(draft);
+    report.json["notes"] = serde_json::json!([]);
+    report.lines.push(format!("{} says so already, and nothing was changed.", file.display()));
+    report
 }
 
 fn keep(draft: &Draft, file: &Path) -> Result<Report> {

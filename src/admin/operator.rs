@@ -2,7 +2,7 @@
 
 use super::Report;
 use super::init::{Errand, RelayDetails, parse_request};
-use super::joining::{service, tokens};
+use super::joining::{roll, service, tokens};
 use super::rotation::TakeOverArgs;
 use super::signatory::{Signatory, SignatoryArgs};
 use anyhow::{Context, Result, bail, ensure};
@@ -15,7 +15,7 @@ use std::process::Stdio;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a relay and enrol it in the first vacant slot
+    /// Make a relay and enrol it in the first vacant slot. Safe to repeat
     Add {
         #[command(flatten)]
         signatory: SignatoryArgs,
@@ -24,6 +24,15 @@ pub enum Command {
     },
     /// Make a relay and enrol it in another's slot. It asks nothing, and is safe to run again
     Replace {
+        #[command(flatten)]
+        signatory: SignatoryArgs,
+        /// The slot's number, or the name of the relay in it
+        slot: String,
+        #[command(flatten)]
+        relay: NewRelay,
+    },
+    /// Change a relay's addresses, rate, site or name. It keeps its key, and all that is not given. Safe to repeat
+    Change {
         #[command(flatten)]
         signatory: SignatoryArgs,
         /// The slot's number, or the name of the relay in it
@@ -60,7 +69,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct NewRelay {
-    /// The new relay's folder, on its host
+    /// The relay's folder, on its host
     #[arg(long, value_name = "DIR")]
     relay_dir: PathBuf,
     /// A shell command that runs splitmesh on that host, such as 'ssh relay7 splitmesh' [default: it is this host]
@@ -74,6 +83,15 @@ pub fn run(command: Command) -> Result<Report> {
     match command {
         Command::Add { signatory, relay } => {
             let (signatory, operator) = open(signatory)?;
+            if let Some(slot) = slot_of_repeat(&signatory.roster, operator, &relay)? {
+                let asked = relay.details.clone().change(&signatory.roster, slot)?;
+                ensure!(
+                    asked.before == asked.after,
+                    "slot {} has that relay, with other details: use `change`",
+                    slot.index
+                );
+                return change(signatory, slot, relay);
+            }
             let vacant = slots(&signatory.roster, operator).find(|slot| signatory.roster.relay(*slot).is_none());
             install(
                 signatory,
@@ -86,6 +104,14 @@ pub fn run(command: Command) -> Result<Report> {
             signatory.publish_earlier_changes()?;
             let slot = find_slot(&signatory.roster, operator, &slot)?;
             install(signatory, slot, relay)
+        }
+        Command::Change { signatory, slot, relay } => {
+            let (signatory, operator) = open(signatory)?;
+            // The first run of this may have changed its name.
+            let find = |name: &str| find_slot(&signatory.roster, operator, name);
+            let slot = find(&slot)
+                .or_else(|error| relay.details.name.as_deref().and_then(|new| find(new).ok()).ok_or(error))?;
+            change(signatory, slot, relay)
         }
         Command::Enrol { signatory, request, replace } => {
             let (mut signatory, operator) = open(signatory)?;
@@ -173,6 +199,45 @@ fn install(mut signatory: Signatory, slot: Slot, relay: NewRelay) -> Result<Repo
     })?;
     report.lines.push(format!("Start it with `splitmesh relay --dir {}`.", dir.display()));
     signatory.hand_out(report)
+}
+
+/// The host is asked only if one of the operator's relays has that address already.
+fn slot_of_repeat(roster: &Roster, operator: OperatorId, relay: &NewRelay) -> Result<Option<Slot>> {
+    let own = roster.relays().filter(|(slot, _)| slot.operator == operator);
+    let there = Vec::from_iter(own.filter(|(_, entry)| Some(&entry.address) == relay.details.address.as_ref()));
+    if there.is_empty() {
+        return Ok(None);
+    }
+    let key = send(relay.through.as_deref(), Errand::ShowKey { dir: relay.relay_dir.clone() })?;
+    Ok(there.into_iter().find(|(_, entry)| entry.key.to_string() == key).map(|(slot, _)| slot))
+}
+
+/// No relay starts here that would spread it, so the operator's running ones are told.
+fn change(
+    mut signatory: Signatory,
+    slot: Slot,
+    NewRelay { relay_dir: dir, through, details }: NewRelay,
+) -> Result<Report> {
+    let (change, through) = (Box::new(details.change(&signatory.roster, slot)?), through.as_deref());
+    let install = |roster: &Roster| send(through, Errand::Install { dir: dir.clone(), roster: file::export(roster) });
+    let after = change.after.clone();
+    // A command that was cut off may have left the folder with no roster.
+    install(&signatory.roster)?;
+    let request = parse_request(&send(through, Errand::Change { dir: dir.clone(), change })?)?;
+    ensure!(request.slot == slot && request.entry == after, "the host asked for something else than it was offered");
+    let mut report = enrol(&mut signatory, request)?;
+    let addresses = Vec::from_iter(after.addresses()).join(" and ");
+    report.lines =
+        vec![format!("Relay {} holds slot {}, at {addresses}, with {} Mbit/s.", after.name, slot.index, after.mbit_s)];
+    install(&signatory.roster).context("the change is signed: run this again")?;
+    let is_told = roll::call(&signatory.identity, &signatory.roster, slot.operator).can_judge;
+    report.json["told"] = json!(is_told);
+    let has_way_out = signatory.has_way_out();
+    let mut report = signatory.hand_out(report)?;
+    if is_told && !has_way_out {
+        report.lines[1] = "Most of this operator's relays have been told, and spread it.".into();
+    }
+    Ok(report)
 }
 
 /// Runs an errand on the relay's host. All that varies goes by standard input, so no shell there sees it.

@@ -34,13 +34,19 @@ pub fn sign(args: &Args) -> Result<Report> {
     let turn = File::open(&args.dir)?;
     turn.lock().with_context(|| format!("cannot lock {}", args.dir.display()))?;
     let mut draft = Draft::open(&args.file)?;
-    ensure!(!review::changes(&draft).is_empty(), "{} holds no draft: all in it is signed", args.file.display());
+    let journal = args.dir.join("signed");
+    if review::changes(&draft).is_empty() {
+        let (noted, file) = (std::fs::read_to_string(&journal).unwrap_or_default(), args.file.display());
+        let is_repeat = draft.previous().is_some_and(|charter| noted.lines().last() == Some(&entry(charter)));
+        ensure!(is_repeat, "{file} holds no draft: all in it is signed");
+        let line = format!("This root has signed the charter in {file} already, and there is no new draft in it.");
+        return Ok(Report::new(line, json!({ "signatures_missing": 0 })));
+    }
     ensure!(
         draft.roots().keys.contains(&root.public()),
         "the key in {} is not one of the roots that can sign this charter",
         args.dir.display()
     );
-    let journal = args.dir.join("signed");
     check_journal(&journal, &draft.proposal.charter, args.supersede)?;
 
     let mut report = review::review(&draft);

@@ -24,8 +24,16 @@ fn private_keys_stay_in_the_folders_where_they_were_made() {
         let secret = hex::decode(text.trim_ascii()).unwrap();
         assert!(!carried.windows(32).any(|bytes| bytes == secret || bytes == &text[..32]));
 
-        agency.run(&format!("key new --dir {dir}")).fails_with("never overwritten");
-        agency.run(&format!("init office --dir {dir}")).fails_with("never overwritten");
+        let is_signer = !["north-0", "hq"].contains(&dir);
+        for (verb, is_repeat) in [("key new", is_signer), ("init office", dir == "hq")] {
+            let line = format!("{verb} --dir {dir}");
+            if is_repeat {
+                assert_eq!(agency.ok(&line), agency.ok(&format!("key show --dir {dir}")));
+                agency.run(&format!("{line} --key-file secret")).fails_with("not locked in that way");
+            } else {
+                agency.run(&line).fails_with("never overwritten");
+            }
+        }
         agency.run(&format!("roster export --dir hq {path}")).fails_with("will not overwrite");
         assert_eq!(agency.read(&path), text);
     }
@@ -428,4 +436,59 @@ fn the_root_can_bring_back_all_but_some_and_that_alone_retires_the_old_key() {
     let roster = agency.roster("delegate");
     assert_eq!([0, 1].map(|id| roster["offices"][id]["revoked"] == true), [false, true]);
     assert_eq!([&roster["relays"][0]["name"], &roster["warnings"]], [&json!("north-1"), &json!([])]);
+}
+
+#[test]
+fn the_whole_set_up_can_be_repeated_and_then_changes_no_file() {
+    let agency = Agency::chartered(1, 0, 0);
+    let address = free_address();
+    let set_up = || {
+        let [root, delegate, operator] = ["r", "d", "o"].map(|dir| agency.ok(&format!("key new --dir {dir}")));
+        agency.ok(&format!("network create new --name Again --root {root} --delegate {delegate}"));
+        agency.ok("network set-policy new --spies 1 --jammers 1");
+        agency.ok(&format!("network add-operator new o --key {operator} --slots 3 --seed relays.example:7400"));
+        agency.ok("network sign new --dir r --yes");
+        agency.join("o", "new");
+        agency.ok(&format!("operator add --dir o --relay-dir relay --address {address} --mbit-s 50"));
+        agency.ok("roster export --dir o o.roster");
+        agency.join("d", "o.roster");
+        let key = agency.ok("init office --dir office --links all --key-file secret");
+        agency.ok(&format!("delegate enrol --dir d HQ --key {key} --links all"));
+        agency.ok("delegate first-voters --dir d --from d");
+        agency.join("office", "d");
+        let files =
+            ["new", "r/signed", "relay/identity.key", "relay/settings.toml", "office/identity.key", "office/token"];
+        (files.map(|name| agency.read(name)), agency.roster("office"), agency.roster("o"))
+    };
+    assert!(set_up() == set_up());
+    agency
+        .run(&format!("operator add --dir o --relay-dir relay --address {address} --mbit-s 60"))
+        .fails_with("`change`");
+    agency.run("init office --dir office --links 60").fails_with("edit its settings.toml");
+
+    agency.ok("init office --dir cut");
+    std::fs::remove_file(agency.path("cut/identity.key")).unwrap();
+    assert_eq!(agency.ok("init office --dir cut"), agency.ok("key show --dir cut"));
+}
+
+#[test]
+fn a_relay_changes_its_details_under_its_key_and_only_in_its_own_slot() {
+    let agency = Agency::enrolled(2, 0, 0);
+    let (key, settings) =
+        (agency.ok("key show --dir east-1"), || String::from_utf8(agency.read("east-1/settings.toml")).unwrap());
+    agency.run("operator change --dir east 0 --relay-dir east-1 --mbit-s 5").fails_with("does not hold the relay");
+    agency.run("operator change --dir east 1 --relay-dir east-1 --mbit-s 0").fails_with("at least 1 Mbit/s");
+
+    let (second, before) = (free_address(), settings());
+    let line = format!("operator change --dir east east-1 --relay-dir east-1 --name moved --second-address {second}");
+    assert_eq!([0, 1].map(|_| agency.json(&line)["changed"].clone()), [true, false]);
+    assert_eq!(settings(), format!("{before}second_listen = \"{second}\"\n"));
+
+    let request = agency.ok("init relay --dir east-1 --roster east --operator east --slot 1 --change --mbit-s 5");
+    let enrolled = agency.json(&format!("operator enrol --dir east {request}"));
+    assert_eq!(
+        [&enrolled["changed"], &enrolled["key"], &enrolled["name"]],
+        [&json!(true), &json!(key), &json!("moved")]
+    );
+    assert!(settings().contains(&second.to_string()));
 }

@@ -15,7 +15,8 @@ def test():
     net.provider.does_filter = False
     Path("site-hosts").write_text(Path("hosts").read_text())
     net.prefix["Goma"] = net.at_site
-    net.run("Goma")
+    net.start("Goma")
+    net.ready("Goma")
     net.cli("delegate", "observer", "--dir", "delegate", "HQ", "--office", "HQ")
     hq, goma = client("HQ"), client("Goma")
 
@@ -28,7 +29,8 @@ def test():
     await_state(hq, goma, "applied")
     net.provider.does_filter, net.provider.hosts = True, set()
     net.stop("Goma")
-    net.run("Goma")
+    net.start("Goma")
+    net.ready("Goma")
     goma.await_state(goma.send(hq, b"through gateways"), "delivered")
     said += net.cli("status", "--dir", "Goma", show=True).out + net.cli("doctor", "--dir", "Goma").out
 

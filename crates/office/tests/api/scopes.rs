@@ -15,7 +15,7 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "release" | "listParts" | "takeTurn" | "confirmTurn" => &[Read],
         "exportRoster" | "exportLateUpdates" | "updateRoster" | "audit" | "auditCoverage" | "auditReceived"
         | "backup" | "foundGroup" => &[Admin],
-        "statusAt" | "doctorAt" | "showMessageAt" => &[Admin],
+        "statusAt" | "doctorAt" | "showMessageAt" | "listSignedSettings" | "addSignedSettings" => &[Admin],
         "listChannels" | "extend" => &[Read],
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],

@@ -6,7 +6,8 @@ use splitmesh_node::settings::OfficeSettings;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use std::sync::LazyLock;
 
-static NETWORK: LazyLock<Founded> = LazyLock::new(|| Founded::new(&Blueprint::uniform(2, 0, 1), Keys::Seeded(1)).unwrap());
+static NETWORK: LazyLock<Founded> =
+    LazyLock::new(|| Founded::new(&Blueprint::uniform(2, 0, 1), Keys::Seeded(1)).unwrap());
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(values) = str::from_utf8(bytes).ok().and_then(|text| Values::parse(text).ok()) {

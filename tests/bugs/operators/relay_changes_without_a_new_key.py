@@ -24,7 +24,9 @@ def test():
 
     until(lambda: links() == 18, 60, "the office has not linked to all relays")
     details = "--mbit-s", "500", "--address", address, "--second-address", second
-    done = net.cli("operator", "change", "--dir", "north", "north-0", "--relay-dir", relay, *details, program=PROGRAM, show=True)
+    done = net.cli(
+        "operator", "change", "--dir", "north", "north-0", "--relay-dir", relay, *details, program=PROGRAM, show=True
+    )
     if "Restart it" not in done.err:
         return "the command does not say to restart the relay"
     if not within(lambda: (listed()["address"], listed()["mbit_s"]) == (address, 500), 90, 0.5):

@@ -36,7 +36,9 @@ def test():
 
     sign('proxy = "none"', "field.toml", "--all")
     sign("", "--remove", "--group", "east")
-    until(lambda: own_word(goma).get("state") == "refused", 200, "the office does not refuse to leave its gateways", 0.2)
+    until(
+        lambda: own_word(goma).get("state") == "refused", 200, "the office does not refuse to leave its gateways", 0.2
+    )
     if net.provider.hosts != set(GATEWAYS.values()) or net.provider.dropped:
         return f"the provider saw {net.provider.hosts}, and {net.provider.dropped} bare links"
     if PASSWORD in said or "2 in PEM" not in said:

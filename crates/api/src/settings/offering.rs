@@ -21,7 +21,9 @@ use tokio::time::{Instant, sleep};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// Each office that takes settings shakes hands with all its relays again.
-const MOST_A_ROUND: u32 = 20;
+const LEAST_SPACING: Duration = Duration::from_millis(50);
+/// About what an offer takes on 48 relays, and twice what it does on 120.
+const KBIT_AN_OFFER: u32 = 320;
 /// An offer to an office that has just gone off holds its place for [`exchange::PATIENCE`].
 const MOST_UNDER_WAY: usize = 400;
 /// The first leaves an office the time to report. An offer costs it about as much as a small message each way.
@@ -47,6 +49,11 @@ struct Attempt {
 
 #[derive(Default)]
 struct Attempts(BTreeMap<OfficeId, Attempt>);
+
+/// Dispatches are not paced as mail is, so they get a quarter of a line whose rate is declared.
+fn spacing(uplink_kbit_s: Option<u32>) -> Duration {
+    uplink_kbit_s.map_or(LEAST_SPACING, |rate| LEAST_SPACING.max(Duration::from_secs(4) * KBIT_AN_OFFER / rate))
+}
 
 impl Attempts {
     fn earlier(&self, lag: &Lag) -> Option<&Attempt> {
@@ -80,7 +87,7 @@ pub async fn run(api: Arc<Api>) {
     let (mut roster, mut attempts, mut under_way) =
         (api.office.signals.roster.subscribe(), Attempts::default(), JoinSet::new());
     while roster.wait_for(|roster| roster.observers().any(|id| id == api.office.id)).await.is_ok() {
-        sleep(ROUND).await;
+        sleep(ROUND.max(spacing(api.settings.uplink_kbit_s))).await;
         while let Some(Ok((office, was_answered))) = under_way.try_join_next() {
             attempts.end(office, was_answered);
         }
@@ -105,11 +112,13 @@ async fn round(api: &Arc<Api>, attempts: &mut Attempts, under_way: &mut JoinSet<
     if due.is_empty() || !api.office.ask(|office, _, now| office.status(now).can_send).await? {
         return Ok(());
     }
-    for (nth, lag) in (0..MOST_A_ROUND).zip(due).take(MOST_UNDER_WAY - under_way.len()) {
+    let spacing = spacing(api.settings.uplink_kbit_s);
+    let delays = (0..).map(|nth| spacing * nth).take_while(|delay| *delay < ROUND);
+    for (delay, lag) in delays.zip(due).take(MOST_UNDER_WAY - under_way.len()) {
         attempts.begin(lag, Instant::now());
         let (api, book) = (api.clone(), book.clone());
         under_way.spawn(async move {
-            sleep(ROUND * nth / MOST_A_ROUND).await;
+            sleep(delay).await;
             (lag.office, offer(&api, &book, lag.office).await)
         });
     }

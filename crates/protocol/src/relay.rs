@@ -241,6 +241,11 @@ impl Relay {
                     );
                 }
             }
+            (Member::Office(from), Frame::AskServing(office)) => {
+                if let Some(body) = self.offices.serving(office).map(Body::serving) {
+                    self.forward(now, link, from, Ok(link), &Frame::Deliver { from: office, via: None, body: &body });
+                }
+            }
             // It goes back to the very member that sent it.
             (Member::Office(from), Frame::Forward { to, via: None, body: body @ [Echo::KIND, ..] }) if to == from => {
                 self.forward(now, link, from, Ok(link), &Frame::Deliver { from, via: None, body });
@@ -669,7 +674,7 @@ impl Machine for Relay {
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
         let taken = self.links.on_frame(now, link, frame);
-        if !matches!(taken, Some((_, Frame::Forward { .. } | Frame::Pass { .. }))) {
+        if !matches!(taken, Some((_, Frame::Forward { .. } | Frame::Pass { .. } | Frame::AskServing(_)))) {
             self.turn_due = Time::ZERO;
         }
         if let Some((member, frame)) = taken {

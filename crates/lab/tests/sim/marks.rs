@@ -9,7 +9,7 @@ use splitmesh_protocol::wire::{Body, Frame};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-fn marked_rows(sim: &Sim) -> Vec<usize> {
+pub fn marked_rows(sim: &Sim) -> Vec<usize> {
     let marks = sim.record().received.into_iter().map(|received| received.redelivered);
     rows_read(sim).into_iter().zip(marks).filter_map(|(row, marked)| marked.then_some(row)).collect()
 }

@@ -132,6 +132,8 @@ pub(crate) enum Event {
     Task(Task),
     /// A sealed control frame, for each of the lanes.
     Control(Vec<Lane>, Vec<u8>),
+    /// These relays are to name the peer's incarnation.
+    AskServing(Vec<Slot>),
     Warn(Warning),
     /// For a warning that the peer can provoke at will.
     WarnSparingly(Warning),

@@ -49,6 +49,9 @@ impl Conversation {
         let (key, greeting) = (short_hash(&keys.theirs.0), frame.greeting.unwrap_or_default());
         let owed = Owed { lane: back, lanes: frame.ask.max(cx.tuning.few_lanes) };
         self.session.fingerprint = sealed.fingerprint();
+        if self.answers_too_early(&frame) {
+            frame.echo = None;
+        }
         let heard = self.session.hear(cx.incarnation(), &frame);
         // Asks that queued are each challenged. The answer to the first challenge is on its way, and is itself repeated.
         if heard == Heard::Fresh && !self.session.is_open() && self.asking.tries() > 0 && frame.offer.is_none() {
@@ -56,6 +59,10 @@ impl Conversation {
         }
         match heard {
             Heard::Repeat => return Intake::Spare,
+            Heard::Unproven if self.takes_early_offer(cx, &frame) => {
+                self.on_early_offer(cx, frame, key);
+                return Intake::TakenWithNews;
+            }
             Heard::Unproven => {
                 let knew =
                     frame.greeting.map_or([None, frame.echo.map(|echo| echo.incarnation)], |greeting| greeting.knew);
@@ -69,7 +76,7 @@ impl Conversation {
             }
             Heard::Adopted => {
                 (self.their_links, self.they_knew) = (PeerLinks::default(), greeting.knew);
-                self.receiver.on_new_incarnation(cx);
+                self.receiver.on_new_incarnation(cx, Some(frame.serial));
                 self.sender.on_new_recipient(cx, (frame.serial.incarnation, self.session.count()), &greeting);
                 frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 self.disowned = None;
@@ -214,6 +221,9 @@ impl Conversation {
             let asks = may_ask && now >= self.ask_at(cx);
             self.send_frame(cx, asks, is_probe);
         }
+        if self.withheld.is_none() {
+            self.offer_early(cx);
+        }
         if !may_ask && now >= self.ask_at(cx) {
             // The newest mail is the likeliest to have a reader, so first tries go last in, first out.
             let since = self.sender.waiting_since().unwrap_or_default();
@@ -262,7 +272,7 @@ impl Conversation {
         }
     }
 
-    fn next_frame(&mut self, cx: &Context, echo: Option<Serial>) -> Control {
+    pub(super) fn next_frame(&mut self, cx: &Context, echo: Option<Serial>) -> Control {
         self.has_told_of_budget = cx.room.is_budget_spent;
         let bare = Control::bare(self.session.next_serial(cx.incarnation()), echo);
         let most_queues = cx.tuning.queues_per_frame_at(cx.links.uplink().kbit_s());
@@ -375,7 +385,7 @@ impl Conversation {
 
     /// A frame that holds up the next says so, or its hearer would take the silence for absence. An ack that has no
     /// room beside the offer gets a frame of its own.
-    fn seal(&mut self, cx: &Context, mut frame: Control, lanes: usize) -> Option<Vec<Vec<u8>>> {
+    pub(super) fn seal(&mut self, cx: &Context, mut frame: Control, lanes: usize) -> Option<Vec<Vec<u8>>> {
         let (key, author) = (self.keys.as_ref()?.sending(), cx.author());
         let (len, mut pacer) = (frame.sealed_len(), self.control_pacer.clone());
         pacer.charge(cx.now, cost_on_link(len) * lanes);
@@ -401,7 +411,7 @@ impl Conversation {
         self.receiver.ask_at = None;
     }
 
-    fn pick_lanes(&mut self, cx: &Context, owed: Option<Owed>, count: u8, is_searching: bool) -> Vec<Lane> {
+    pub(super) fn pick_lanes(&mut self, cx: &Context, owed: Option<Owed>, count: u8, is_searching: bool) -> Vec<Lane> {
         let is_routine = !is_searching && count == cx.tuning.few_lanes;
         let mut lanes: Vec<Lane> =
             owed.map(|owed| owed.lane).filter(|lane| cx.links.is_live(lane.first)).into_iter().collect();

@@ -101,11 +101,12 @@ impl Conversation {
                     outcome => matches!(outcome, Outcome::Delivered(..)),
                 };
                 self.is_acquainted |= is_released;
-                // The adopted incarnation may have ended, and its offer must not bring older mail after this.
-                let is_adopted = self.session.adopted().is_none_or(|serial| serial.incarnation == incarnation);
-                if is_released && !is_adopted && !self.receiver.is_in_offer(incarnation) {
+                // The one that it takes for living may have ended, and its offer must not bring older mail after this.
+                let living = self.session.adopted().or(self.receiver.offered_in());
+                let is_living = living.is_none_or(|serial| serial.incarnation == incarnation);
+                if is_released && !is_living && !self.receiver.is_in_offer(incarnation) {
                     self.session.forget();
-                    self.receiver.on_new_incarnation(cx);
+                    self.receiver.on_new_incarnation(cx, None);
                     self.greet();
                 }
             }

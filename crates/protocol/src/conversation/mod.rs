@@ -2,13 +2,14 @@
 //!
 //! | layer | decides | where |
 //! | --- | --- | --- |
-//! | session | which incarnation of the peer lives | `session`, `asking`, `control` |
+//! | session | which incarnation of the peer lives | `session`, `asking`, `control`, `early_offer` |
 //! | channel | what is delivered, in what order, and what became of it | `send::outbox`, `crate::order` |
 //! | transfer | which shares move, on what credit | `send::transfer`, `receive::transfers`, `receive::grants` |
 
 mod asking;
 mod context;
 mod control;
+mod early_offer;
 mod keys;
 mod mailbox;
 mod peer_links;

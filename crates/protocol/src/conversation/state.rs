@@ -2,6 +2,7 @@
 
 use super::asking::Asking;
 use super::context::{Context, Event};
+use super::early_offer::EarlyOffer;
 use super::keys::Keys;
 use super::peer_links::{Basis, PeerLinks};
 use super::receive::{ArrivingUse, DownlinkUse, Intake, Receiver};
@@ -80,6 +81,7 @@ pub(crate) struct Conversation {
     is_revoked: bool,
     pub(super) session: Session,
     pub(super) asking: Asking,
+    pub(super) early_offer: Option<Box<EarlyOffer>>,
     pub(super) absence: Option<Box<Absence>>,
     pub(super) sender: Sender,
     pub(super) receiver: Receiver,
@@ -125,6 +127,7 @@ impl Conversation {
             is_revoked: false,
             session: Session::new(term),
             asking: Asking::default(),
+            early_offer: None,
             absence: None,
             sender: Sender::new(now, tuning.links.pace_ahead, term, rng.u64(..)),
             receiver: Receiver::default(),
@@ -198,7 +201,7 @@ impl Conversation {
             self.asking.reset();
             (self.keys, self.their_links, self.heard_at, self.is_acquainted) =
                 (agree(), PeerLinks::default(), None, false);
-            (self.owed, self.withheld, self.unproven) = Default::default();
+            (self.owed, self.withheld, self.unproven, self.early_offer) = Default::default();
         }
         let epoch = roster.epoch(cx.peer).map(|epoch| epoch.number);
         let has_new_store = std::mem::replace(&mut self.their_epoch, epoch) < epoch;

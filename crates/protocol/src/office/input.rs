@@ -315,7 +315,13 @@ impl Office {
                 }
                 Intake::Spare
             }
-            Ok(Body::Seek | Body::Absent | Body::OtherVersion) => Intake::Spare,
+            Ok(Body::Serving(incarnation)) if self.conversations.get(from).is_some() => {
+                if self.call(from, |it, cx| it.on_serving(cx, back, incarnation)) {
+                    self.agenda.wake(from);
+                }
+                Intake::Spare
+            }
+            Ok(Body::Seek | Body::Absent | Body::OtherVersion | Body::Serving(_)) => Intake::Spare,
             Ok(Body::Unknown) => {
                 self.links.note_unknown_kind(from, body[0]);
                 Intake::Useless

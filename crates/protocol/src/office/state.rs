@@ -21,7 +21,7 @@ use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
 use crate::order::{Lineage, Past};
 use crate::store::{Command, EpochState, Era, Start, Stored, inbox_disk_for};
-use crate::wire::{StartRank, forward_header};
+use crate::wire::{Frame, StartRank, forward_header};
 use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Warning};
 use splitmesh_flow::Planner;
 use splitmesh_planted::{Bug, is_planted};
@@ -271,6 +271,14 @@ impl Office {
                     if self.links.send(now, lane.first, peer, frame) > 0 {
                         self.counters.sent_bytes.control += len;
                     }
+                }
+            }
+            Event::AskServing(relays) => {
+                let frame = Frame::AskServing(peer).encode();
+                for relay in relays {
+                    let cost = self.links.send(now, relay, peer, frame.clone());
+                    self.counters.sent_bytes.control += if cost > 0 { frame.len() as u64 } else { 0 };
+                    self.handle(peer, Event::Probed(cost));
                 }
             }
             Event::Warn(warning) => self.links.warn(warning),

@@ -8,7 +8,7 @@ use super::unsaved::Unsaved;
 use crate::links::Links;
 use crate::shard_map::{MAX_MEMBERS, shard_of};
 use crate::wire::{Assignment, Frame, MuteTarget, StartRank};
-use crate::{LinkId, Time};
+use crate::{Incarnation, LinkId, Time};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
@@ -132,6 +132,14 @@ impl Offices {
             return Err(NoRoute::Muted);
         }
         office.route_from(from).ok_or(NoRoute::NotLinked)
+    }
+
+    /// The incarnation that gets the office's frames, once it has told of its start. Members would take no early offer.
+    pub fn serving(&self, id: OfficeId) -> Option<Incarnation> {
+        let (office, last) = (self.linked.get(&id)?, self.last_served.get(&id)?);
+        let route = office.route.filter(|_| !office.has_members)?;
+        let is_last = |link: &OfficeLink| link.id == route && link.incarnation == Some(last.incarnation);
+        last.start.incarnation.filter(|_| office.links.iter().any(is_last))
     }
 
     pub fn on_up(&mut self, links: &mut Links, id: OfficeId, link: LinkId) {

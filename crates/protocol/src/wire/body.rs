@@ -27,6 +27,7 @@ const STOCK: u8 = 3;
 const SEEK: u8 = 5;
 const ABSENT: u8 = 6;
 const OTHER_VERSION: u8 = 7;
+const SERVING: u8 = 8;
 pub(super) const WAYBILL: u8 = 16;
 pub(super) const ECHO: u8 = 17;
 pub(super) const FINDINGS: u8 = 18;
@@ -57,8 +58,9 @@ pub enum Body<'a> {
     /// The relay's answer, in that office's name, if it is not.
     Absent,
     /// From a relay of 0.7: that office last tried to link under another version. It may be stale, so it is ignored.
-    /// These three have no tag.
     OtherVersion,
+    /// A relay's answer to [`Frame::AskServing`](super::Frame::AskServing), in that office's name. These four have no tag.
+    Serving(Incarnation),
     /// From a newer node. It is skipped.
     Unknown,
 }
@@ -68,6 +70,10 @@ impl<'a> Body<'a> {
     pub(crate) const BLIND_SHARES: u8 = SHARES;
     pub(crate) const SEEK: &'static [u8] = &[SEEK];
     pub(crate) const ABSENT: &'static [u8] = &[ABSENT];
+
+    pub(crate) fn serving(incarnation: Incarnation) -> Vec<u8> {
+        [&[SERVING][..], &incarnation.0.to_le_bytes()].concat()
+    }
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {
@@ -82,6 +88,7 @@ impl<'a> Body<'a> {
             (&SEEK, []) => Ok(Self::Seek),
             (&ABSENT, []) => Ok(Self::Absent),
             (&OTHER_VERSION, []) => Ok(Self::OtherVersion),
+            (&SERVING, rest) if let Ok(id) = rest.try_into() => Ok(Self::Serving(Incarnation(u64::from_le_bytes(id)))),
             _ => Ok(Self::Unknown),
         }
     }

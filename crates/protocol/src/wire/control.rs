@@ -105,6 +105,9 @@ pub struct Control {
     /// The speaker can read short shares, and its charter has chosen them.
     #[n(17)]
     pub reads_short: Option<bool>,
+    /// In place of an echo, beside a first offer: the hearer's incarnation, as relays have named it.
+    #[n(30)]
+    pub early_for: Option<Incarnation>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -489,6 +492,7 @@ impl Control {
             lacks_reply_key: None,
             reply_key: None,
             reads_short: None,
+            early_for: None,
         }
     }
 

@@ -182,6 +182,9 @@ pub enum Frame<'a> {
     /// Relay to observer.
     #[n(22)]
     ProgramVersion(#[n(0)] ProgramVersion),
+    /// Office to relay: which incarnation of that office serves here? The answer is a [body](super::Body::Serving), or none.
+    #[n(30)]
+    AskServing(#[cbor(n(0), with = "number")] OfficeId),
 }
 
 /// The first two numbers of a version.

@@ -135,11 +135,26 @@ impl Receiver {
     }
 
     /// The sender has restarted, so its last offer is void. Its shares are as good as ever.
-    pub fn on_new_incarnation(&mut self, cx: &Context) {
+    pub fn on_new_incarnation(&mut self, cx: &Context, adopted: Option<Serial>) {
+        let has_offered_early =
+            adopted.is_some() && adopted.map(Serial::speaker) == self.offered_in().map(Serial::speaker);
+        // A restore can bring back what it had called settled.
+        if !has_offered_early {
+            self.transfers.forget_finished();
+        }
         (self.offer, self.grants, self.stock) = Default::default();
         self.allowance.iter_mut().for_each(|allowance| allowance.on_restart(cx.now));
-        // A restore can bring back what it had called settled.
-        self.transfers.forget_finished();
+    }
+
+    /// The frame that brought the standing offer.
+    pub fn offered_in(&self) -> Option<Serial> {
+        self.offer.as_ref().map(|standing| standing.serial)
+    }
+
+    /// Mail is delivered under it, and no more: its sender has yet to hear from this office.
+    pub fn on_early_offer(&mut self, cx: &mut Context, offer: Offer, serial: Serial, key: u64) {
+        self.on_offer(cx, Offer { demand: None, please_link: None, ..offer }, serial, key, None);
+        self.met_at = None;
     }
 
     /// Its first windows arrive before the challenge is answered, and it may die before it answers.

@@ -139,6 +139,26 @@ impl Sender {
         self.outbox.last_offered_to()
     }
 
+    /// Whether shares are leaving that a challenge could hold up, of mail that no incarnation of the recipient can have had.
+    pub fn may_offer_early(&self, cx: &Context) -> bool {
+        let is_new = |queue: &Queue| {
+            queue.id.incarnation == cx.incarnation()
+                && !queue.id.stream.is_of_parcels()
+                && queue.sealed_below() == 0
+                && !queue.has_unloaded()
+        };
+        // More would need a grant, or take longer to leave than the challenge.
+        let most = bytes_in(cx.tuning.unknown_distance, self.assumed_kbit_s(cx));
+        let unsent = self.transfers.iter().map(Transfer::unsent_bytes);
+        let waiting = unsent.chain(self.outbox.queues().iter().map(Queue::backlog_bytes));
+        self.last_offered_to().is_none()
+            && cx.room.may_send
+            && self.has_transfers()
+            && waiting.fold(0, usize::saturating_add) <= most.min(self.window.left(Priority::Normal, cx.tuning))
+            && self.outbox.round_number().is_none()
+            && self.outbox.queues().iter().all(is_new)
+    }
+
     /// No offer may be sent before this command is durable.
     pub fn last_command(&self) -> u64 {
         self.outbox.last_withdrawal

@@ -241,7 +241,7 @@ impl Tables for Commit<'_> {
         } else {
             "UPDATE sent SET stage = ?, deadline = ?, row = ? WHERE ord = ?"
         };
-        *self.restaged.entry(order / SPAN).or_default() |= 1 << row.stage() as u8;
+        *self.restaged.entry(order / SPAN).or_default() |= summaries::bits_of(row.stage(), rows::is_held(&row.message));
         row.changed = self.now;
         self.time_progress(&mut row)?;
         let sealed = self.store.db.cipher.seal(&row);

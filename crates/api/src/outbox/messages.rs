@@ -219,6 +219,7 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     let after = query.after.map(|after| order_of(&api, &after, |id| own_row(&api, &access, id))).transpose()?.flatten();
     let filter = Filter {
         stage: query.state.map(stage),
+        is_held: query.state == Some(State::Held),
         to,
         authors: access.authors(),
         after,
@@ -267,8 +268,13 @@ impl Source for Sent {
     type Item = Message;
 
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
-        let rows = self.rows(Filter { after, ..self.filter }, asked).await?;
+        let mut rows = self.rows(Filter { after, ..self.filter }, asked).await?;
         let resume_after = listing::resume_after(&rows, asked, |row| row.order);
+        // Only the protocol knows which are moving. They are few, so the others' envelopes and ledgers stay unread.
+        if self.state == Some(State::Sending) {
+            let mut states = states(&self.api, &rows).await?.into_iter();
+            rows.retain(|_| states.next().is_some_and(|(state, _)| state == State::Sending));
+        }
         let mut items = views(&self.api, &rows).await?;
         items.retain(|message| self.state.is_none_or(|wanted| wanted == message.state));
         Ok(Page { items, resume_after })

@@ -9,6 +9,8 @@ use splitmesh_roster::OfficeId;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Filter<'a> {
     pub stage: Option<Stage>,
+    /// Only the pending mail that a mailbox holds.
+    pub is_held: bool,
     pub to: Option<OfficeId>,
     pub channels: Option<&'a [Option<String>]>,
     pub authors: Option<[Author; 2]>,
@@ -65,10 +67,11 @@ impl<'a> Filter<'a> {
             && self.stage.is_none_or(|stage| stage == row.progress.into())
             && (self.with_parcels || !row.is_parcel() && !row.is_inner_piece())
             && self.channels.is_none_or(|channels| channels.contains(&row.channel))
+            && (row.is_held || !self.is_held)
             && self.authors.is_none_or(|authors| authors.contains(&row.author))
     }
 
     pub(crate) fn may_pass_settled(&self) -> bool {
-        !matches!(self.stage, Some(Stage::Pending | Stage::Overdue))
+        !self.is_held && !matches!(self.stage, Some(Stage::Pending | Stage::Overdue))
     }
 }

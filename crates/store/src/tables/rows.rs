@@ -272,6 +272,10 @@ impl SentRow {
     }
 }
 
+pub(super) fn is_held(message: &Outgoing) -> bool {
+    (message.progress, message.carriage) == (Progress::Pending, Carriage::Held)
+}
+
 impl From<OutboxRow> for SentRow {
     fn from(
         OutboxRow { message, channel, content, keying, changed, rejection, times, parcels, .. }: OutboxRow,
@@ -287,7 +291,7 @@ impl From<OutboxRow> for SentRow {
             bytes: message.expanded_len.unwrap_or(message.body_len),
             changed,
             content: message.has_content().then_some(content),
-            is_held: (message.progress, message.carriage) == (Progress::Pending, Carriage::Held),
+            is_held: is_held(&message),
             author: message.charge.account.author(),
             piece: message.piece,
             rejection,

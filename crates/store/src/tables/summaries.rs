@@ -7,13 +7,20 @@ use crate::cipher::Cipher;
 use crate::database::{Database, blob, for_each};
 use crate::history::{SPAN, orders};
 use crate::reader::filter::Mark;
-use crate::tables::rows::{Filed, OutboxRow, SentRow};
+use crate::tables::rows::{Filed, OutboxRow, SentRow, Stage};
 use crate::{Commit, Filter, Result};
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
 /// Of a mark's column. A span has 385 at most, so its row needs no second page.
 type Fingerprint = [u8; 2];
+
+/// Beside the bits of the stages. No column shows it, so it stays for as long as any of the span is pending.
+const HELD: u8 = 1 << 7;
+
+pub(super) fn bits_of(stage: Stage, is_held: bool) -> u8 {
+    1 << stage as u8 | if is_held { HELD } else { 0 }
+}
 
 fn fingerprint(mark: Mark, cipher: &Cipher) -> Fingerprint {
     (mark.column(cipher) as u16).to_be_bytes()
@@ -31,13 +38,10 @@ impl Commit<'_> {
             rows.extend(db.cipher.unseal::<OutboxRow>(blob(columns, 0)?, OutboxRow::WHAT).ok().map(SentRow::from));
             Ok(())
         })?;
-        let (mut stages, mut fingerprints) = (0u8, BTreeSet::new());
-        for mark in BTreeSet::from_iter(rows.iter().flat_map(Mark::all_of)) {
-            match mark {
-                Mark::Stage(stage) => stages |= 1 << stage,
-                mark => drop(fingerprints.insert(fingerprint(mark, &db.cipher))),
-            }
-        }
+        let stages = rows.iter().fold(0, |bits, row| bits | bits_of(row.progress.into(), row.is_held));
+        let lasting =
+            BTreeSet::from_iter(rows.iter().flat_map(Mark::all_of).filter(|it| !matches!(it, Mark::Stage(_))));
+        let fingerprints = BTreeSet::from_iter(lasting.into_iter().map(|mark| fingerprint(mark, &db.cipher)));
         if stages != 0 {
             let values = (span, stages, Vec::from_iter(fingerprints).into_flattened());
             db.change("INSERT INTO summaries VALUES (?, ?, ?)", values)?;
@@ -52,8 +56,11 @@ impl Commit<'_> {
         let Some(before) = db.numbers::<u8, Vec<_>>(sql, [span])?.pop() else { return Ok(()) };
         let mut has_stage = db.prepare_cached("SELECT 1 FROM sent WHERE ord BETWEEN ? AND ? AND stage = ?")?;
         let mut stages = reached;
-        for stage in (0..u8::BITS).filter(|stage| before & !reached & 1 << stage != 0) {
+        for stage in (0..HELD.ilog2()).filter(|stage| before & !reached & 1 << stage != 0) {
             stages |= u8::from(has_stage.exists((first, last, stage))?) << stage;
+        }
+        if stages & bits_of(Stage::Pending, false) != 0 {
+            stages |= before & HELD;
         }
         if stages == 0 {
             db.change("DELETE FROM summaries WHERE span = ?", [span])?;
@@ -78,13 +85,14 @@ impl Database {
         }
         let fingerprints = |group: &Vec<Mark>| group.iter().map(|mark| fingerprint(*mark, &self.cipher)).collect();
         let wanted: Vec<Vec<Fingerprint>> = Filter { stage: None, ..filter }.marks().iter().map(fingerprints).collect();
+        let wanted_bits = filter.stage.map_or(0, |stage| bits_of(stage, filter.is_held));
         let direction = if filter.newest_first { "DESC" } else { "ASC" };
         let mut select = self
             .prepare_cached(&format!("SELECT * FROM summaries WHERE span BETWEEN ? AND ? ORDER BY span {direction}"))?;
         let mut summaries = select.query((left.start / SPAN, left.end / SPAN))?;
         while let Some(summary) = summaries.next()? {
             let (span, stages, has) = (summary.get::<_, u64>(0)?, summary.get::<_, u8>(1)?, blob(summary, 2)?);
-            let may_pass = filter.stage.is_none_or(|stage| stages & 1 << stage as u8 != 0)
+            let may_pass = stages & wanted_bits == wanted_bits
                 && wanted.iter().all(|group| group.iter().any(|it| has.as_chunks().0.binary_search(it).is_ok()));
             let [start, end] = [span, span + 1].map(|span| (span * SPAN).clamp(left.start, left.end));
             let part;

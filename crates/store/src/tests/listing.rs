@@ -1,7 +1,7 @@
 //! A list finds all that passes its filter, and reads pages for its answer and not for the mail before it.
 
 use super::*;
-use splitmesh_protocol::store::{Account, Author, Payer};
+use splitmesh_protocol::store::{Account, Author, Carriage, Payer};
 use splitmesh_sharing::PARCELS;
 
 const RARE: OfficeId = OfficeId(7);
@@ -80,6 +80,27 @@ fn three_sent_messages_are_listed_as_cheaply_behind_many_as_behind_few() {
         [queued, costs(&store)].concat()
     });
     assert!(costs[0].iter().zip(&costs[1]).all(|(few, many)| *many <= few + 12), "{costs:?}");
+}
+
+#[test]
+fn held_mail_is_listed_without_the_mail_that_waits_before_it() {
+    let (_dir, mut store) = roomy();
+    let sent = accept_all(&mut store, vec![note(PEER, None, Account::default()); 2047]);
+    let hold = |store: &mut Store, at: usize| {
+        let mut commit = store.begin().unwrap();
+        let mut row = commit.outgoing(sent[at].id).unwrap().unwrap();
+        row.message.carriage = Carriage::Held;
+        commit.update_outgoing(row).and_then(|()| commit.finish()).unwrap();
+    };
+    hold(&mut store, 1000);
+    pass(&mut store, Duration::ZERO);
+    hold(&mut store, 1500);
+    decide(&mut store, &[sent[1001], sent[1501]], Verdict::Forgotten);
+    let pending = Filter { stage: Some(Stage::Pending), ..Filter::default() };
+    let list = |filter| pages_read(&store, |reader| reader.list_sent(filter, 9999).unwrap());
+    let ((held, pages), (_, all_pages)) = (list(Filter { is_held: true, ..pending }), list(pending));
+    assert_eq!(Vec::from_iter(held.iter().map(|row| row.id)), [sent[1000].id, sent[1500].id]);
+    assert!(4 * pages < all_pages, "{pages} of {all_pages}");
 }
 
 #[test]

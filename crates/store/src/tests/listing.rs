@@ -104,6 +104,16 @@ fn held_mail_is_listed_without_the_mail_that_waits_before_it() {
 }
 
 #[test]
+fn upkeep_that_fails_is_not_due_again_at_once_for_its_summaries() {
+    let (_dir, mut store) = roomy();
+    accept_all(&mut store, vec![note(PEER, None, Account::default()); 1024]);
+    assert!(store.has_spans_to_pack());
+    store.db.execute_batch("DROP TABLE expiries").unwrap();
+    (0..2).for_each(|_| assert!(store.prune(store.now()).is_err()));
+    assert!(!store.has_spans_to_pack());
+}
+
+#[test]
 fn no_filter_misses_a_message_while_stages_change_and_spans_are_packed() {
     let draw = |label: &str, n: u64| u16::from_le_bytes(noise(&format!("{label} {n}"), 2).try_into().unwrap());
     let is_rare = |label, n| draw(label, n) % 200 == 0;

@@ -71,11 +71,15 @@ impl Store {
     /// takes more spans, for half as long as their commit will take.
     pub fn prune(&mut self, now: Time) -> Result<bool> {
         let (clock, until) = (self.clock, self.clock.now() + self.packing.disk_wait / 2);
+        // If this step fails they wait for the next sweep, or it would be due again at once, for ever.
+        let full_spans = self.full_spans();
+        let summarised = std::mem::replace(&mut self.packing.summarised, full_spans);
         let mut commit = self.begin()?;
         let mut has_more = commit.prune_span(now)?;
         while has_more && clock.now() < until {
             has_more = commit.prune_span(now)?;
         }
+        commit.store.packing.summarised = summarised.min(commit.store.packing.summarised);
         has_more |= commit.summarise_next()?;
         if commit.now >= commit.totals.running_time + TIME_UNSTORED || commit.has_unstored_lapse() {
             commit.keep_time();

@@ -1,7 +1,7 @@
 """docs/gateways.md, as printed: an office whose provider drops the bare hello joins, and sends through two gateways.
 
 Under steady mail, one falls silent and returns, and the other is killed. No mail may wait 10 s. With both gone, the
-office must still show its provider nothing. The control has no faults.
+office must still show its provider nothing. The control has no faults. `--threads=4` spreads the links over threads.
 """
 
 import subprocess
@@ -12,7 +12,7 @@ from rig.inviting import is_listening
 from rig.node import configure
 from rig.program import PROGRAM, spawn
 from rig.steady import Steady
-from rig.verdict import CONTROL, need, run, say, until, within
+from rig.verdict import CONTROL, OPTIONS, need, run, say, until, within
 
 
 def join(net):
@@ -84,6 +84,7 @@ def with_none(net):
 def test():
     net = Filtered()
     lookups = join(net)
+    configure("Goma", f"threads = {OPTIONS.get('--threads', 0)}")
     net.start("Goma")
     net.ready("Goma")
     if words := fail_over(net) or (not CONTROL and with_none(net)):

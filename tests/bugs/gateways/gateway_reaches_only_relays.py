@@ -3,6 +3,7 @@ why a gateway fails, and an office believes only the certificates that it was gi
 """
 
 import base64
+import os
 import shutil
 import socket
 import ssl
@@ -61,6 +62,20 @@ def misjudged(net, code, words):
     net.stop("Goma")
 
 
+def issue(net):
+    """The first gateway's certificate is now an authority's work. The second signs its own, which has expired."""
+    new_key = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc"
+    shell(f"{new_key} -x509 -subj /CN=Authority -keyout authority.key -out authority.pem")
+    terms = ("FALSE", "-CA authority.pem -CAkey authority.key"), ("TRUE", "-key two.example/gateway.key -days -1")
+    for gateway, (is_authority, signer) in zip(net.gateways, terms, strict=True):
+        name, files = gateway.name, gateway.dir / "gateway"
+        extensions = f"-addext subjectAltName=DNS:{name} -addext basicConstraints=CA:{is_authority}"
+        shell(f"""{new_key} -subj /CN={name} {extensions} -keyout {files}.key -out request.pem
+            openssl x509 -req -in request.pem -copy_extensions copy {signer} -out {files}.pem""")
+        gateway.kill()
+        gateway.start()
+
+
 def test():
     net = Filtered()
     if words := reaches_too_much(net):
@@ -77,7 +92,16 @@ def test():
     if words := misjudged(net, "proxy_certificate", "not valid for name"):
         return words
     configure("Goma", proxy)
-    shutil.copy(net.gateways[0].dir / "gateway.pem", "Goma/gateways.pem")
+    issue(net)
+    shell("cat authority.pem two.example/gateway.pem >Goma/gateways.pem")
+    if words := misjudged(net, "proxy_certificate", "expired"):
+        return words
+    # With no `proxy_ca`, the system's authorities count.
+    Path("Goma/settings.toml").write_text(Path("Goma/settings.toml").read_text().replace(trust, ""))
+    shell("cd two.example; openssl x509 -in gateway.pem -key gateway.key -days 1 -out new.pem; mv new.pem gateway.pem")
+    net.gateways[1].kill()
+    net.gateways[1].start()
+    os.environ["SSL_CERT_FILE"] = str(Path("authority.pem").resolve())
     return misjudged(net, "proxy_certificate", "not from a trusted authority")
 
 

@@ -69,13 +69,13 @@ fn parse_certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
 
 /// Says why a handshake failed, in terms of what its operator can change.
 pub fn explain(error: &Error) -> String {
-    use CertificateError::{BadSignature, ExpiredContext, NotValidYetContext, Other, UnknownIssuer};
+    use CertificateError::{BadSignature, Expired, ExpiredContext, NotValidYetContext, Other, UnknownIssuer};
     match error {
         Error::InvalidCertificate(UnknownIssuer | BadSignature | Other(_)) => {
             "its certificate is not from a trusted authority: check `proxy_ca`, or something on the way inspects TLS"
                 .into()
         }
-        Error::InvalidCertificate(ExpiredContext { .. } | NotValidYetContext { .. }) => {
+        Error::InvalidCertificate(Expired | ExpiredContext { .. } | NotValidYetContext { .. }) => {
             "by this machine's clock, its certificate has expired or is not yet valid".into()
         }
         error => error.to_string(),

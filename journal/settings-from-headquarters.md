@@ -92,6 +92,19 @@ The worst case was run, with 3,000 fresh reports of offices that were all off. T
 three minutes, with two tries each. It kept all its links, raised no warning, and its own mail took 60 to 210 ms, against 99 ms
 before. That rate would drown a thin line, since dispatches are not paced. Offers now keep to a quarter of a declared uplink.
 
+## Tried once, with no script kept
+
+All of these went as the guide says:
+
+- An office whose key's stick had been pulled restarted with new settings.
+- A restored observer showed `ahead`, turned nobody back, and was level after the command with no file. An old copy of the
+  delegate's folder signed on.
+- A broken `settings.toml` held the restart. A start that failed in the trial went back.
+- An office that enrolled later got the settings for all. `--adopt` restarted no office whose values stayed.
+- Offices of two and five members took settings while sending 523 and 921 notes, which all arrived once and in order.
+
+The fuzz target ran 472,000 inputs in 151 s, and found nothing.
+
 ## Not done
 
 The simulator has no API and no folder, so none of this runs in it. The office's state has a seeded test of orders and

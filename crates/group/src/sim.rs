@@ -1,6 +1,7 @@
 //! Runs whole groups in simulated time, under faults drawn from a seed: docs/internals/replication.md.
 
 mod backlogs;
+mod barriers;
 mod damage;
 mod disk;
 mod faults;

@@ -50,8 +50,10 @@ pub enum Bug {
     ShowUnmatched,
     /// A member answers a read at once, whatever it has yet to apply.
     BarrierSkipped,
-    /// A leader takes what it has applied itself for all that can have been confirmed.
+    /// A member takes what it and the leader have applied for all that can have been confirmed.
     BarrierAsksNoMajority,
+    /// A barrier takes the word of a voter's process that a later one has replaced.
+    BarrierCountsTwin,
     /// A writer fills the log with commands, however much the members have left to apply.
     BacklogIgnored,
     /// A member hands out a copy of a database that no majority has matched.

@@ -115,8 +115,7 @@ fn answer_member<'a>(
         Request::Raft(request) => later(following::answer(process, request)),
         Request::Submit(command) => later(sequencer::receive(process, command)),
         Request::ReadIndex => later(barrier::confirm_lead(process).map(|index| index.map(Reply::ReadIndex))),
-        Request::ConfirmedIndex => later(barrier::bound_confirmed(process).map(|index| index.map(Reply::ReadIndex))),
-        Request::Applied => at_once(barrier::own_applied(process).map_or(Reply::Unable, Reply::ReadIndex)),
+        Request::Witness => at_once(barrier::witness(process).map_or(Reply::Unable, Reply::Witness)),
         Request::Match(entry) => later(matching::testify(process, entry)),
         Request::Ask => process.replica.answer(caller.member, blob).map(|answer| (Reply::Done, answer)).boxed(),
         Request::Transfer(head) => {

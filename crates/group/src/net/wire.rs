@@ -8,7 +8,7 @@ use crate::replica::Flaw;
 use crate::tuning::MOST_MEMBERS;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub fn frame(call: u64, head: &impl Encode<()>, blob: Bytes) -> Frame {
@@ -82,12 +82,9 @@ pub enum Request {
     /// What a member had left to apply, in microseconds. It has no reply.
     #[n(20)]
     Backlog(#[n(0)] u64),
-    /// To the leader: as `ReadIndex`, for all that was confirmed and not all that was committed.
-    #[n(21)]
-    ConfirmedIndex,
-    /// To a voter: the last entry that it has applied, as a `ReadIndex`.
-    #[n(22)]
-    Applied,
+    /// To a voter, for a barrier.
+    #[n(23)]
+    Witness,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -198,6 +195,23 @@ pub enum Reply {
     /// It may be asked again. If this lasts, it is the reason to give.
     #[n(19)]
     NotYet(#[n(0)] String),
+    #[n(20)]
+    Witness(#[n(0)] Witness),
+}
+
+/// How far a member that serves has come, and whom it follows.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Witness {
+    #[n(0)]
+    pub leader: Ballot,
+    /// The latest in its log.
+    #[n(1)]
+    pub membership: Option<LogId>,
+    #[n(2)]
+    pub applied: LogId,
+    /// Its own, and the last that it has met of each voter.
+    #[n(3)]
+    pub processes: BTreeMap<MemberId, u64>,
 }
 
 /// What a voter says of the outcomes up to an entry.

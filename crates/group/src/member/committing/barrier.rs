@@ -1,110 +1,140 @@
-//! Read barriers. All that are waiting share one question to the leader, which a majority must confirm.
+//! Read barriers, in one round trip from any member. All that are waiting share one question to the voters.
 //!
 //! A read must see all that was confirmed, and a majority has applied that. So it need not wait for the rest of the log.
 
 use super::sequencer::while_led_by;
-use crate::agreed::entry::{LogId, Membership};
+use crate::agreed::entry::{Ballot, LogId, MemberId, Membership};
 use crate::member::process::{Barrier, Process};
 use crate::net::peers::Lane;
-use crate::net::wire::{Reply, Request};
+use crate::net::wire::{Reply, Request, Witness};
 use crate::task::spawn;
-use futures_util::future::{Either, maybe_done, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use openraft::ReadPolicy;
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// A barrier fails by being dropped.
+/// Each with when it came.
+type Waiting = Vec<(Instant, Barrier)>;
+
+/// A barrier fails by being dropped. Between distant members the questions overlap, as the log's rounds do.
 pub async fn run(process: Arc<Process>, mut asked: mpsc::UnboundedReceiver<Barrier>) {
-    let (mut waiting, patience) = (Vec::new(), process.tuning.barrier_patience);
+    let (mut waiting, mut under_way, mut next_at) = (Waiting::new(), FuturesUnordered::new(), Instant::now());
     loop {
-        if waiting.is_empty() {
-            let Some(barrier) = asked.recv().await else { return };
-            waiting.push((Instant::now(), barrier));
-        }
         waiting.extend(std::iter::from_fn(|| Some((Instant::now(), asked.try_recv().ok()?))));
-        if process.outbox.session().is_none() {
-            waiting.clear();
-        } else if let Some(index) = confirmed_index(&process).await {
-            let (process, batch) = (process.clone(), std::mem::take(&mut waiting));
-            spawn(async move {
-                let matched = timeout(patience, process.matching.has_matched(Some(index))).await;
-                if matched.is_ok() && process.outbox.session().is_some() {
-                    batch.into_iter().for_each(|(_, barrier)| _ = barrier.send(()));
-                }
-            });
-        } else {
-            waiting.retain(|(since, _)| since.elapsed() < patience);
-            sleep(process.tuning.retry).await;
+        let may_ask = !waiting.is_empty() && under_way.len() < process.most_rounds();
+        if may_ask && (under_way.is_empty() || next_at <= Instant::now()) {
+            under_way.push(pass(&process, std::mem::take(&mut waiting)));
+            next_at = Instant::now() + process.tuning.round_gap;
+            continue;
+        }
+        tokio::select! {
+            biased;
+            Some(unanswered) = under_way.next() => waiting.extend(unanswered),
+            barrier = asked.recv(), if waiting.is_empty() => match barrier {
+                Some(barrier) => waiting.push((Instant::now(), barrier)),
+                None => return,
+            },
+            () = sleep_until(next_at), if may_ask => {}
         }
     }
+}
+
+/// Gives back those for which to ask again.
+async fn pass(process: &Arc<Process>, mut batch: Waiting) -> Waiting {
+    let patience = process.tuning.barrier_patience;
+    if process.outbox.session().is_none() {
+        return Vec::new();
+    }
+    let Some(index) = confirmed_index(process).await else {
+        batch.retain(|(since, _)| since.elapsed() < patience);
+        sleep(process.tuning.retry).await;
+        return batch;
+    };
+    let process = process.clone();
+    spawn(async move {
+        let matched = timeout(patience, process.matching.has_matched(Some(index))).await;
+        if matched.is_ok() && process.outbox.session().is_some() {
+            batch.into_iter().for_each(|(_, barrier)| _ = barrier.send(()));
+        }
+    });
+    Vec::new()
 }
 
 /// An entry at or after all that were committed before the call.
 pub async fn read_index(process: &Process) -> Option<LogId> {
-    ask_leader(process, Request::ReadIndex, confirm_lead(process)).await
-}
-
-/// An entry at or after all that were confirmed before the call.
-async fn confirmed_index(process: &Process) -> Option<LogId> {
-    ask_leader(process, Request::ConfirmedIndex, bound_confirmed(process)).await
-}
-
-async fn ask_leader(
-    process: &Process,
-    request: Request,
-    own_answer: impl Future<Output = Option<LogId>> + Send,
-) -> Option<LogId> {
     let leader = process.log.leader()?;
     if leader.member == process.me {
-        return while_led_by(process, leader, own_answer).await;
+        return while_led_by(process, leader, confirm_lead(process)).await;
     }
-    let call = process.peers.tell(leader.member, Lane::Control, &request);
+    let call = process.peers.tell(leader.member, Lane::Control, &Request::ReadIndex);
     if let Reply::ReadIndex(index) = while_led_by(process, leader, call).await? { Some(index) } else { None }
 }
 
-/// At the leader. The committed index is always a right answer, and stands in whenever a shorter one is in doubt.
-pub async fn bound_confirmed(process: &Process) -> Option<LogId> {
-    if process.applied().applied >= *process.log.synced.borrow() {
-        return confirm_lead(process).await;
-    }
-    let voters = process.membership();
-    let mut applied = pin!(maybe_done(applied_by_any_of_a_majority(process, &voters)));
-    let committed = match select(pin!(confirm_lead(process)), applied.as_mut()).await {
-        Either::Left((committed, _)) => committed?,
-        Either::Right(((), committed)) => committed.await?,
+/// An entry at or after all that were confirmed before the call. The committed index is always a right answer, and
+/// stands in whenever a shorter one is in doubt, or late.
+async fn confirmed_index(process: &Process) -> Option<LogId> {
+    let (leader, tuning) = (process.log.leader()?, &process.tuning);
+    let shorter = async {
+        match applied_by_any_of_a_majority(process, leader).await {
+            Some(index) => Some(index),
+            None => read_index(process).await,
+        }
     };
-    _ = timeout(process.tuning.retry, applied.as_mut()).await;
-    // Under another leader or other voters, another majority may have confirmed more.
-    let is_sure = |applied: &LogId| {
-        applied.leader == committed.leader && voters.id <= Some(*applied) && process.membership().id == voters.id
+    let if_late = async {
+        sleep(tuning.retry + tuning.round_gap * 2 * process.most_rounds() as u32).await;
+        read_index(process).await
     };
-    Some(applied.take_output().flatten().filter(is_sure).map_or(committed, |applied| applied.min(committed)))
+    let either = async {
+        tokio::select! { biased; index = shorter => index, index = if_late => index }
+    };
+    while_led_by(process, leader, either).await
 }
 
 /// Every majority that has matched an entry shares a voter with this one.
-async fn applied_by_any_of_a_majority(process: &Process, voters: &Membership) -> Option<LogId> {
-    let ask = |voter| process.peers.tell(voter, Lane::Control, &Request::Applied).map(move |reply| (voter, reply));
+async fn applied_by_any_of_a_majority(process: &Process, leader: Ballot) -> Option<LogId> {
+    let voters = process.membership();
+    let ask = |voter| process.peers.tell(voter, Lane::Control, &Request::Witness).map(move |reply| (voter, reply));
     let others = voters.all_voters().into_iter().filter(|&voter| voter != process.me);
     let mut asking: FuturesUnordered<_> = others.map(ask).collect();
-    let mut heard = BTreeMap::from([(process.me, own_applied(process)?)]);
-    while !voters.is_quorum(|voter| heard.contains_key(&voter)) && !is_planted(Bug::BarrierAsksNoMajority) {
-        // Any majority will do, so a voter that is away or does not serve is passed over.
-        if let (voter, Some(Reply::ReadIndex(applied))) = asking.next().await? {
-            heard.insert(voter, applied);
+    let mut heard = BTreeMap::from([(process.me, witness(process)?)]);
+    while !are_enough(&heard, leader, &voters) {
+        match asking.next().await? {
+            (voter, Some(Reply::Witness(witness))) => drop(heard.insert(voter, witness)),
+            (voter, _) if voter == leader.member => return None,
+            // Any majority will do, so a voter that is away or does not serve is passed over.
+            _ => {}
         }
     }
-    heard.into_values().max()
+    // Earlier leaders and earlier voters may have confirmed entries by other majorities, so it must lie beyond those.
+    let applied = heard.into_values().map(|witness| witness.applied).max();
+    applied.filter(|applied| applied.leader == leader && voters.id <= Some(*applied))
+}
+
+/// A majority still follows the leader, which knows of no later voters. Nobody has met another process of any of them.
+fn are_enough(heard: &BTreeMap<MemberId, Witness>, leader: Ballot, voters: &Membership) -> bool {
+    let counts = |voter| {
+        heard.get(&voter).is_some_and(|own| {
+            let mut met = heard.values().filter_map(|witness| witness.processes.get(&voter));
+            own.leader == leader
+                && (met.all(|met| Some(met) == own.processes.get(&voter)) || is_planted(Bug::BarrierCountsTwin))
+        })
+    };
+    counts(leader.member)
+        && heard[&leader.member].membership == voters.id
+        && (voters.is_quorum(counts) || is_planted(Bug::BarrierAsksNoMajority))
 }
 
 /// `None` unless it serves. Until then, an earlier process of its member may have applied more than it has.
-pub fn own_applied(process: &Process) -> Option<LogId> {
-    process.applied().applied.filter(|_| *process.is_own.borrow() && process.outbox.session().is_some())
+pub fn witness(process: &Process) -> Option<Witness> {
+    (*process.is_own.borrow() && process.outbox.session().is_some()).then_some(())?;
+    let (leader, membership, applied) = (process.log.leader()?, process.membership(), process.applied().applied?);
+    let met = membership.all_voters().into_iter().filter_map(|voter| Some((voter, process.peers.process(voter)?)));
+    let processes = met.chain([(process.me, process.id)]).collect();
+    Some(Witness { leader, membership: membership.id, applied, processes })
 }
 
 pub async fn confirm_lead(process: &Process) -> Option<LogId> {

@@ -1,0 +1,79 @@
+//! How long a barrier takes between distant members, and whose word it takes.
+
+use super::pause;
+use super::scenarios::{with_group, with_tuned_group};
+use super::world::World;
+use crate::task::{simulated, spawn};
+use crate::tuning::Tuning;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use splitmesh_planted::{Bug, plant};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+#[test]
+fn a_barrier_takes_one_round_trip_at_any_member_and_waits_for_no_earlier_one() {
+    for count in [3, 6] {
+        with_group(count, 2, |world| async move {
+            (*world.net.distance.lock(), *world.net.delays.lock()) = (Duration::from_millis(10), (0, 0));
+            pause(15_000..=15_000).await;
+            *world.longest_gap.lock() = None;
+            pause(1000..=1000).await;
+            for node in world.members().into_iter().filter_map(|site| world.node(site)) {
+                let time_after = async |millis| {
+                    pause(millis..=millis).await;
+                    let start = Instant::now();
+                    assert!(node.read().await);
+                    start.elapsed().as_millis()
+                };
+                assert_eq!(join_all([0, 7, 14].map(time_after)).await, [20; 3]);
+            }
+        });
+    }
+}
+
+/// So that a leader which applies nothing still serves.
+fn patient() -> Tuning {
+    Tuning { grace: 1000, ..Tuning::default() }
+}
+
+/// A voter is frozen, and made again on another machine. The reader, frozen too, still has a line to the first.
+async fn read_beside_a_twin(world: Arc<World>) {
+    let leader = world.leader().unwrap();
+    let [reader, twin, writer, other] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+    *world.longest_gap.lock() = None;
+    pause(1000..=1000).await;
+    let seat = world.computer(twin).seat.clone();
+    let image = world.computer(twin).disk.0.lock().image.clone();
+    let successor = world.buy(seat, image, true);
+    for site in [leader, reader, twin] {
+        world.computer(site).disk.0.lock().entry_time = Duration::from_secs(600);
+    }
+    spawn(world.node(writer).unwrap().propose().map(drop));
+    pause(50..=50).await;
+
+    let frozen = [reader, twin].map(|site| world.computer(site).owner.unwrap());
+    frozen.into_iter().for_each(simulated::pause);
+    let cut_off = [writer, other, successor].map(|site| [(site, reader), (site, twin)]).concat();
+    let cut_off = cut_off.into_iter().chain([(leader, twin)]).flat_map(|(one, two)| [(one, two), (two, one)]);
+    world.net.cuts.send_modify(|cuts| cuts.paths.extend(cut_off));
+    world.computer(twin).is_member = false;
+    world.start(successor);
+    assert_eq!(world.node(writer).unwrap().propose().await, Ok(()));
+
+    frozen.into_iter().for_each(simulated::resume);
+    assert!(!world.node(reader).unwrap().read().await);
+}
+
+#[test]
+fn a_barrier_takes_no_word_from_a_process_that_has_been_replaced() {
+    with_tuned_group(&patient(), 5, 5, read_beside_a_twin);
+}
+
+#[test]
+#[should_panic = "a barrier passed at"]
+fn a_barrier_that_counts_a_twin_is_caught() {
+    plant(Some(Bug::BarrierCountsTwin));
+    with_tuned_group(&patient(), 5, 5, read_beside_a_twin);
+}

@@ -4,6 +4,7 @@
 //! and gives a `view`.
 
 pub mod checkpoint;
+pub mod edition;
 pub mod entry;
 pub mod probation;
 pub mod roll;

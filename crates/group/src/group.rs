@@ -1,6 +1,7 @@
 //! The handle on a running member.
 
 use crate::agreed::checkpoint::Checkpoint;
+use crate::agreed::edition::{Edition, LATEST_EDITION};
 use crate::agreed::entry::MemberId;
 use crate::codec::decode;
 use crate::config::Config;
@@ -18,7 +19,7 @@ use crate::system::{Folder, Server, Sockets, ThisMachine};
 use crate::tuning::Tuning;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use splitmesh_planted::{Bug, is_planted};
+use splitmesh_planted::{Bug, is_later_version, is_planted};
 use std::io;
 use std::net::TcpListener;
 use std::ops::Range;
@@ -85,7 +86,8 @@ impl Group {
         let tuning = Arc::new(Tuning::default());
         let sockets = Sockets { connector, wrap, tuning: tuning.clone() };
         let (replica, machine, network) = (Arc::new(Boxing(replica)), Arc::new(ThisMachine), Arc::new(sockets.clone()));
-        let parts = Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade };
+        let knows = LATEST_EDITION + Edition::from(is_later_version());
+        let parts = Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade, knows };
 
         // One thread: a proposal passes through a dozen tasks, and waking another thread for each cost more than the work.
         let runtime = Builder::new_current_thread().thread_name("group-disk").enable_all().build()?;

@@ -35,6 +35,7 @@ mod tuning;
 mod upgrade;
 
 pub use agreed::checkpoint::{Digest, Removed};
+pub use agreed::edition::{Edition, LATEST_EDITION};
 pub use agreed::entry::MemberId;
 pub use agreed::view::View;
 pub use agreed::zones::{Spread, zone_name};

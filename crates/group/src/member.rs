@@ -42,6 +42,7 @@ use tokio::sync::mpsc;
 /// Reads the disk and starts the tasks, which end with the runtime.
 pub async fn launch(parts: Parts, accepted: mpsc::UnboundedReceiver<Connection>) -> io::Result<Arc<Process>> {
     let (process, inboxes) = Process::open(parts).await?;
+    process.end_if_too_old_for(process.applied().edition);
     report::publish(&process);
     spawn(server::run(process.clone(), accepted));
     spawn(applier::run(process.clone()));

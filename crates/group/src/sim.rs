@@ -4,6 +4,7 @@ mod backlogs;
 mod barriers;
 mod damage;
 mod disk;
+mod editions;
 mod faults;
 mod files;
 mod lines;

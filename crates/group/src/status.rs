@@ -1,6 +1,7 @@
 //! What a member knows of its group.
 
 use crate::agreed::checkpoint::Removed;
+use crate::agreed::edition::Edition;
 use crate::agreed::entry::MemberId;
 use crate::agreed::view::View;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ pub struct Status {
     pub member: MemberId,
     /// Of the program that the member runs.
     pub version: String,
+    /// The latest edition that this program can apply. The log's is in the view.
+    pub knows: Edition,
     pub phase: Phase,
     pub leader: Option<MemberId>,
     pub view: View,
@@ -92,3 +95,7 @@ pub enum Role {
 
 /// Why a member is [refused](Phase::Refused) that has served alone, and is then called by one that it never added.
 pub const OUTDATED: &str = "this member has run alone on a folder that is older than another member";
+
+/// Why one is refused whose program does not know the log's edition.
+pub const TOO_OLD: &str = "all members have run a later version than this one, so their log has moved on: install that \
+                           version here, and start this member again. Erase nothing";

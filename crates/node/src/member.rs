@@ -16,6 +16,7 @@ mod earlier_log;
 mod entries;
 mod gate;
 mod holding;
+mod later_version;
 mod limits;
 mod old_history;
 mod outdated;

@@ -54,6 +54,12 @@ pub enum Bug {
     BarrierAsksNoMajority,
     /// A barrier takes the word of a voter's process that a later one has replaced.
     BarrierCountsTwin,
+    /// The log's edition rises as soon as one member knows a later one.
+    EditionRisesEarly,
+    /// A member goes on applying a log whose edition it does not know.
+    LaterEditionApplied,
+    /// A later version proposes its new kind of entry before the log's edition has risen.
+    LaterKindUsedEarly,
     /// A writer fills the log with commands, however much the members have left to apply.
     BacklogIgnored,
     /// A member hands out a copy of a database that no majority has matched.
@@ -146,4 +152,14 @@ pub const FAULTY_MEMORY: &str = "faulty-memory";
 
 pub fn has_faulty_memory() -> bool {
     cfg!(feature = "armed") && std::path::Path::new(FAULTY_MEMORY).exists()
+}
+
+/// A member that starts with a file of this name in its current folder stands for the next version. It knows one more
+/// edition of the log, which has a further kind of entry.
+pub const LATER_VERSION: &str = "later-version";
+
+pub fn is_later_version() -> bool {
+    static AT_START: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::path::Path::new(LATER_VERSION).exists());
+    cfg!(feature = "armed") && *AT_START
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 const UPGRADE_ALL: &str =
-    "Members of different versions do not hear each other: stop them all, and start all with one version.";
+    "Members of 0.7 and before hear no other version: stop them all, and start all with one version.";
 
 #[derive(Serialize)]
 pub struct Survey {
@@ -38,6 +38,9 @@ pub struct Survey {
     /// What each member that serves says of itself.
     #[serde(skip)]
     own_rows: Vec<Member>,
+    /// Those whose programs know a later edition than the log has.
+    #[serde(skip)]
+    upgraded: Vec<MemberId>,
 }
 
 #[derive(Serialize)]
@@ -101,6 +104,8 @@ impl Survey {
         let (serving, failures_to_spare) = (serving.is_some(), serving.map_or(0, |it| it.failures_to_spare));
         let own_row = |it: &Status| it.members.iter().find(|row| row.id == it.member && row.is_serving).cloned();
         let own_rows = statuses.iter().filter_map(own_row).collect();
+        let edition = statuses.iter().map(|it| it.view.edition).max();
+        let upgraded = statuses.iter().filter(|it| Some(it.knows) > edition).map(|it| it.member).collect();
         let best = best_informed.and_then(|best| statuses.into_iter().find(|it| it.member == best.member));
         let Status { next_member, removed, .. } = best.unwrap_or_default();
         Self {
@@ -115,6 +120,7 @@ impl Survey {
             next_member,
             removed,
             own_rows,
+            upgraded,
         }
     }
 
@@ -227,6 +233,16 @@ impl Survey {
         concerns
     }
 
+    fn upgrade_concern(&self) -> Option<Concern> {
+        let rest: Vec<_> =
+            self.members.iter().map(|row| row.status.id).filter(|id| !self.upgraded.contains(id)).collect();
+        let next = rest.first().filter(|_| !self.upgraded.is_empty())?;
+        let detail =
+            format!("the upgrade has {} to go, so the office still works as before it", count(rest.len(), "member"));
+        let advice = format!("Upgrade member {next} next. Once all serve with the new version, none can go back.");
+        Some(Concern { name: "upgrade_under_way", is_problem: false, detail, advice })
+    }
+
     pub fn concerns(&self, dir: &Path) -> Vec<Concern> {
         let declare_dead = |id: MemberId| {
             if self.runs_other_version(id) {
@@ -307,7 +323,7 @@ impl Survey {
             };
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
         }
-        concerns.extend(self.disk_concerns());
+        concerns.extend(self.disk_concerns().into_iter().chain(self.upgrade_concern()));
         concerns.extend(self.broken_lines().chain(self.members_without_relays()));
         concerns.extend(self.zone_concern(dir));
         if is_forgotten(self.own) {

@@ -1,5 +1,6 @@
 //! The group's own state machine: who serves, and which of their proposals count. The replica stores it.
 
+use super::edition::Edition;
 use super::entry::{Command, Entry, Era, Item, LogId, MemberId, Membership, Payload, ProposalId, Session, Stamped};
 use super::probation::Probation;
 use super::roll::Roll;
@@ -51,6 +52,9 @@ pub struct Checkpoint {
     /// The last few, oldest first, so that a replacement that was cut off can be repeated.
     #[cbor(n(14), default)]
     pub removed: Vec<Removed>,
+    /// It never falls.
+    #[cbor(n(15), default)]
+    pub edition: Edition,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
@@ -90,6 +94,9 @@ struct Place {
     has_stopped: bool,
     #[cbor(n(4), default)]
     probation: Probation,
+    /// The latest that the serving process knows. One that has left may return with any program, so it then counts as 0.
+    #[cbor(n(5), default)]
+    knows: Edition,
 }
 
 pub enum Effect {
@@ -145,6 +152,7 @@ impl Checkpoint {
             zones: self.roll.zones.0.clone().into_iter().collect(),
             least_zones: self.roll.spread().least_zones,
             slow: self.roll.slow.iter().copied().collect(),
+            edition: self.edition,
         }
     }
 
@@ -191,11 +199,20 @@ impl Checkpoint {
                 self.obey(stamped.command, &mut effects);
             }
         }
+        if !is_proposal {
+            self.edition = self.edition.max(self.known_to_all());
+        }
         if old_view.is_some_and(|old| old != self.view(false)) {
             self.view += 1;
             effects.push(Effect::View);
         }
         effects
+    }
+
+    fn known_to_all(&self) -> Edition {
+        let knows = |member| self.places.get(member).map_or(0, |place| place.knows);
+        let each = self.membership.addresses.keys().map(knows);
+        if is_planted(Bug::EditionRisesEarly) { each.max() } else { each.min() }.unwrap_or(0)
     }
 
     fn change_members(&mut self, membership: Membership) {
@@ -214,11 +231,12 @@ impl Checkpoint {
         let is_member = |member| self.membership.addresses.contains_key(&member);
         match command {
             Command::Propose { first, items } => self.deliver(first, items, effects),
-            Command::Enter { member, process, era, seen } => {
+            Command::Enter { member, process, era, seen, knows } => {
                 let is_current = era == self.era() && self.places.get(&member).is_none_or(|place| place.since <= seen);
                 if is_current && is_member(member) {
                     self.ends = self.ends.wrapping_add(self.end.take().is_some().into());
                     self.place(member, Some(process));
+                    self.places.entry(member).and_modify(|place| place.knows = knows);
                     self.roll.join(member);
                 }
             }
@@ -263,7 +281,7 @@ impl Checkpoint {
             probation.enter(self.now);
         }
         let since = self.view + 1;
-        self.places.insert(member, Place { since, process, next_sequence: 0, has_stopped: false, probation });
+        self.places.insert(member, Place { since, process, next_sequence: 0, has_stopped: false, probation, knows: 0 });
     }
 
     /// Passes over repeats, items after a gap, and all from a session that has ended.

@@ -1,5 +1,6 @@
 //! What the log holds, and how its entries and leaders are named.
 
+use super::edition::Edition;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -165,6 +166,9 @@ pub enum Command {
         era: Era,
         #[n(3)]
         seen: u32,
+        /// The latest that its program knows.
+        #[cbor(n(4), default)]
+        knows: Edition,
     },
     #[n(2)]
     Leave(#[n(0)] Session),

@@ -1,5 +1,6 @@
 //! What the log says of the members, as a replica is told it.
 
+use super::edition::Edition;
 use super::entry::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -29,4 +30,7 @@ pub struct View {
     pub least_zones: u8,
     /// Those whose disks sync much more slowly than the others'.
     pub slow: Vec<MemberId>,
+    /// From here on, entries of this edition may be proposed, and its rules hold.
+    #[serde(default)]
+    pub edition: Edition,
 }

@@ -95,6 +95,9 @@ async fn prepare(process: &Process) -> Plan {
             plan.steps.push((source, plan.checkpoint.now, step));
         }
     }
+    if process.end_if_too_old_for(plan.checkpoint.edition) {
+        return std::future::pending().await;
+    }
     plan
 }
 

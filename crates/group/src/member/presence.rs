@@ -46,7 +46,8 @@ async fn enter(process: &Arc<Process>) -> Option<()> {
         applied.membership.is_quorum(|voter| voter == process.me || running.contains(&voter)).then_some(())?;
     }
     is_eligible(process).then_some(())?;
-    let command = Command::Enter { member: process.me, process: process.id, era: applied.era(), seen: applied.view };
+    let (era, seen, knows) = (applied.era(), applied.view, process.knows);
+    let command = Command::Enter { member: process.me, process: process.id, era, seen, knows };
     submit(process, command).await.then_some(())
 }
 

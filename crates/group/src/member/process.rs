@@ -13,6 +13,7 @@ mod slowness;
 pub mod upgrade_plan;
 
 use crate::agreed::checkpoint::Checkpoint;
+use crate::agreed::edition::Edition;
 use crate::agreed::entry::{Ballot, Command, Era, LogId, MemberId, Membership, Vote};
 use crate::codec::decode;
 use crate::config::Seat;
@@ -23,7 +24,7 @@ use crate::net::peers::Peers;
 use crate::net::wire::{Hello, Speaker};
 use crate::raft::Raft;
 use crate::replica::AnyReplica;
-use crate::status::{Phase, Status};
+use crate::status::{Phase, Status, TOO_OLD};
 use crate::storage::LOG;
 use crate::storage::log::Log;
 use crate::storage::segment::Segments;
@@ -37,6 +38,7 @@ use outbox::Outbox;
 use upgrade_plan::Upgrade;
 
 use parking_lot::Mutex;
+use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -58,6 +60,7 @@ pub struct Parts {
     pub network: Arc<dyn Network>,
     pub disk: Arc<dyn Disk>,
     pub upgrade: Option<Arc<Upgrade>>,
+    pub knows: Edition,
 }
 
 pub struct Process {
@@ -65,6 +68,8 @@ pub struct Process {
     pub me: MemberId,
     /// Random at each start.
     pub id: u64,
+    /// The latest edition that this program can apply.
+    pub knows: Edition,
     pub tuning: Arc<Tuning>,
     pub replica: Arc<dyn AnyReplica>,
     pub machine: Arc<dyn Machine>,
@@ -188,7 +193,7 @@ pub fn stored_checkpoint(replica: &dyn AnyReplica, group: u64) -> io::Result<Opt
 
 impl Process {
     pub async fn open(parts: Parts) -> io::Result<(Arc<Self>, Inboxes)> {
-        let Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade } = parts;
+        let Parts { seat, disk_key, tuning, replica, machine, network, disk, upgrade, knows } = parts;
         let stored = stored_checkpoint(&*replica, seat.group)?;
         // A lone member's replica is synced with each commit, though an earlier version's was not.
         let has_copies = seat.has_company || stored.is_some() && upgrade.is_none() && replica.proves_the_key();
@@ -243,6 +248,7 @@ impl Process {
             seat,
             me,
             id,
+            knows,
             tuning,
             replica,
             machine,
@@ -321,6 +327,15 @@ impl Process {
             this `data` elsewhere, as the only trace of the later mail, and start this member with only a copy of \
             its `bodies` there. Applications must send again what the office no longer lists";
         self.end_as(Phase::Refused(why.into()));
+    }
+
+    /// For an edition that the log is known to have reached. Says whether this process has ended for it.
+    pub fn end_if_too_old_for(&self, edition: Edition) -> bool {
+        let is_too_old = edition > self.knows && !is_planted(Bug::LaterEditionApplied);
+        if is_too_old {
+            self.end_as(Phase::Refused(TOO_OLD.into()));
+        }
+        is_too_old
     }
 
     pub fn end_as_superseded(&self) {

@@ -42,6 +42,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
         unheard: FewMembers::of(health.contacts.keys().copied().filter(|&member| health.is_silent(member))),
         lacks_relays: health.lacks_relays,
         reach: kept.max(applied.applied),
+        edition: applied.edition,
     }
 }
 
@@ -114,6 +115,7 @@ fn status(process: &Process) -> Status {
     Status {
         member: process.me,
         version: env!("CARGO_PKG_VERSION").into(),
+        knows: process.knows,
         phase,
         leader,
         view: applied.view(is_own),

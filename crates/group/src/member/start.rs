@@ -200,7 +200,9 @@ impl Poller<'_> {
             }
             while let Some(reply) = calls.next().await {
                 match reply {
-                    Some((Reply::Poll(answer), _)) => heard.push(*answer),
+                    Some((Reply::Poll(answer), _)) if !process.end_if_too_old_for(answer.edition) => {
+                        heard.push(*answer)
+                    }
                     Some((Reply::Removed, _)) => process.end_as(Phase::Removed),
                     Some((Reply::Superseded, _)) => process.end_as_superseded(),
                     _ => {}
@@ -307,6 +309,7 @@ fn own_answer(process: &Process) -> Answer {
         heard_of: if standing.is_fresh() { &process.seat.members | &process.peers.callers() } else { BTreeSet::new() },
         applied: applied.applied,
         flaw: process.replica.flaw(),
+        edition: applied.edition,
         awaits_upgrade: process.upgrade.is_some(),
         unapplied: process.upgrade.as_ref().and_then(|upgrade| upgrade.unapplied),
         tail: process.upgrade.as_ref().and_then(|upgrade| upgrade.tail),

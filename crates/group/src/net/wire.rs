@@ -1,6 +1,7 @@
 //! What members say to each other. Content travels beside these, in the frame's blob.
 
 use crate::agreed::checkpoint::Digest;
+use crate::agreed::edition::Edition;
 use crate::agreed::entry::{Ballot, Command, Condition, Entry, Era, LogId, MemberId, Membership, Vote};
 use crate::codec::encode;
 use crate::host::Frame;
@@ -275,6 +276,9 @@ pub struct Pulse {
     /// The last entry that it has applied, or keeps of an earlier version's log.
     #[n(16)]
     pub reach: Option<LogId>,
+    /// Of its replica. An earlier program may be unable to read the entries that would tell it so.
+    #[cbor(n(17), default)]
+    pub edition: Edition,
 }
 
 /// As many as a group can have.
@@ -349,6 +353,9 @@ pub struct Answer {
     /// See [`Upgrade::tail`](crate::upgrade::Upgrade::tail).
     #[n(22)]
     pub tail: Option<LogId>,
+    /// Of its replica, which an earlier program must not copy.
+    #[cbor(n(23), default)]
+    pub edition: Edition,
 }
 
 #[cfg(test)]

@@ -3,9 +3,8 @@
 use super::pause;
 use super::scenarios::{with_group, with_tuned_group};
 use super::world::World;
-use crate::task::{simulated, spawn};
+use crate::task::simulated;
 use crate::tuning::Tuning;
-use futures_util::FutureExt;
 use futures_util::future::join_all;
 use splitmesh_planted::{Bug, plant};
 use std::sync::Arc;
@@ -39,6 +38,7 @@ fn patient() -> Tuning {
 }
 
 /// A voter is frozen, and made again on another machine. The reader, frozen too, still has a line to the first.
+/// The leader lags, so only the new process and two others confirm a write.
 async fn read_beside_a_twin(world: Arc<World>) {
     let leader = world.leader().unwrap();
     let [reader, twin, writer, other] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
@@ -47,17 +47,13 @@ async fn read_beside_a_twin(world: Arc<World>) {
     let seat = world.computer(twin).seat.clone();
     let image = world.computer(twin).disk.0.lock().image.clone();
     let successor = world.buy(seat, image, true);
-    for site in [leader, reader, twin] {
-        world.computer(site).disk.0.lock().entry_time = Duration::from_secs(600);
-    }
-    spawn(world.node(writer).unwrap().propose().map(drop));
-    pause(50..=50).await;
-
     let frozen = [reader, twin].map(|site| world.computer(site).owner.unwrap());
     frozen.into_iter().for_each(simulated::pause);
     let cut_off = [writer, other, successor].map(|site| [(site, reader), (site, twin)]).concat();
     let cut_off = cut_off.into_iter().chain([(leader, twin)]).flat_map(|(one, two)| [(one, two), (two, one)]);
     world.net.cuts.send_modify(|cuts| cuts.paths.extend(cut_off));
+    world.net.cuts.send_modify(|cuts| _ = cuts.walls.insert((leader, reader)));
+    world.computer(leader).disk.0.lock().entry_time = Duration::from_secs(600);
     world.computer(twin).is_member = false;
     world.start(successor);
     assert_eq!(world.node(writer).unwrap().propose().await, Ok(()));

@@ -1,6 +1,7 @@
 //! Knows all that was proposed, confirmed and delivered anywhere, and panics at the first broken promise.
 
 use super::store::{Event, Store, Tag};
+use crate::agreed::edition::Edition;
 use crate::agreed::entry::MemberId;
 use crate::error::ProposeError;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,8 @@ pub struct Proposal {
     /// The last one of the same stay, which must be delivered first.
     pub after: Option<Tag>,
     pub outcome: Option<Result<(), ProposeError>>,
+    /// It is of the latest kind that its proposer had been allowed.
+    pub edition: Edition,
 }
 
 #[derive(Default)]
@@ -22,6 +25,8 @@ pub struct Oracle {
     /// Whether that has happened.
     pub has_lost_majority: bool,
     pub proposals: Vec<Proposal>,
+    /// The latest that any process of each member has known.
+    pub known: BTreeMap<MemberId, Edition>,
     /// A digest of the history up to each position.
     digests: BTreeMap<(u64, usize), u64>,
     /// The longest history in which something was confirmed.

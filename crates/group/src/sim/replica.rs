@@ -5,6 +5,7 @@ use super::oracle::{Oracle, Stay};
 use super::store::{Event, Store, Tag};
 use super::{chance, pause};
 use crate::agreed::checkpoint::Digest;
+use crate::agreed::edition::Edition;
 use crate::agreed::entry::{MemberId, Vote};
 use crate::codec::{decode, encode};
 use crate::replica::{Delivery, Holdings, Progress, Replica, Transfer};
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 pub struct Told {
     pub stay: Option<Stay>,
     pub last_stay: Option<Stay>,
+    pub edition: Edition,
     pub tickets: BTreeSet<Tag>,
     /// The incarnation changed after it had served, which makes a node start afresh.
     pub must_restart: bool,
@@ -31,6 +33,7 @@ pub struct Told {
 
 pub struct Toy {
     pub member: MemberId,
+    pub knows: Edition,
     pub disk: SimDisk,
     pub oracle: Arc<Mutex<Oracle>>,
     pub told: Mutex<Told>,
@@ -68,6 +71,7 @@ impl Toy {
             Delivery::Entry { from, ticket, now, body } => {
                 let tag = Tag::from_le_bytes(body[..8].try_into().unwrap());
                 oracle.note_entry(store, tag, from);
+                assert!(oracle.proposals[tag as usize].edition <= self.knows, "{tag} is of an unknown kind");
                 let is_own = told.stay == Some(oracle.proposals[tag as usize].stay);
                 assert_eq!(ticket, is_own.then_some(tag), "a wrong ticket");
                 told.tickets.extend(ticket);
@@ -84,8 +88,13 @@ impl Toy {
                 assert!(stay.is_none() || stay == told.stay || stay != told.last_stay, "a stay is resumed");
                 told.must_restart |= told.last_stay.is_some_and(|(_, served, _)| served != view.incarnation);
                 (told.stay, told.last_stay) = (stay, stay.or(told.last_stay));
+                told.edition = view.edition;
                 if view.number == store.view && !view.is_own {
                     return;
+                }
+                if std::mem::replace(&mut store.edition, view.edition) < view.edition {
+                    let knows = |member| oracle.known.get(member) >= Some(&view.edition);
+                    assert!(view.members.iter().all(knows), "the edition has risen before all knew it");
                 }
                 assert_eq!(view.number, store.view + 1, "a view is skipped");
                 (store.view, store.incarnation, store.serving) = (view.number, view.incarnation, view.serving.clone());

@@ -1,10 +1,12 @@
 //! One run for each seed: a group under load and faults, which must then heal and agree.
 
 use super::backlogs::lag_and_read;
+use super::editions::change_programs;
 use super::faults::Nemesis;
 use super::oracle::Oracle;
 use super::world::World;
 use super::{chance, pause};
+use crate::agreed::edition::Edition;
 use crate::task::{simulated, spawn};
 use crate::tuning::Tuning;
 use parking_lot::Mutex;
@@ -22,10 +24,13 @@ const WITH_BAD_PAGES: u64 = 1_000_000_000;
 const WITH_DISTANCE: u64 = 2_000_000_000;
 /// From here on their replicas also lag, so that barriers stop short of the log's end.
 const WITH_BACKLOGS: u64 = 3_000_000_000;
+/// From here on their programs also change, and mostly for later ones.
+const WITH_UPGRADES: u64 = 4_000_000_000;
 
 #[derive(Debug, PartialEq)]
 struct Summary {
     confirmed: usize,
+    edition: Edition,
     digest: u64,
 }
 
@@ -56,6 +61,9 @@ async fn simulate(seed: u64) -> Summary {
     if seed >= WITH_BACKLOGS {
         spawn(lag_and_read(world.clone()));
     }
+    if seed >= WITH_UPGRADES {
+        spawn(change_programs(world.clone()));
+    }
     Nemesis::rage(world.clone(), fastrand::usize(2..=12), seed >= WITH_BAD_PAGES).await;
     world.note("healed");
     world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().image.store.has_flipped_bit = false);
@@ -81,7 +89,7 @@ async fn simulate(seed: u64) -> Summary {
     let is_purged = || nodes().iter().all(|node| node.process.log.weight_of(0..u64::MAX) == 0);
     world.until("the logs are purged", 10, is_purged).await;
     let confirmed = world.oracle.lock().check_end(&store);
-    Summary { confirmed, digest: store.digest }
+    Summary { confirmed, edition: store.edition, digest: store.digest }
 }
 
 fn run(seed: u64) -> Result<Summary, String> {
@@ -145,6 +153,12 @@ fn promises_hold_while_replicas_lag() {
     run_all(WITH_BACKLOGS..WITH_BACKLOGS + 60, 2);
 }
 
+#[test]
+fn promises_hold_while_programs_change() {
+    let has_risen = |&seed: &u64| run(seed).unwrap().edition > 0;
+    assert!((WITH_UPGRADES..).take(40).filter(has_risen).count() >= 5);
+}
+
 /// `SEEDS=FIRST..END`, and `THREADS`. A single seed prints its log.
 #[test]
 #[ignore = "runs as many seeds as it is asked to"]
@@ -170,8 +184,12 @@ fn a_seed_replays_exactly() {
 }
 
 fn assert_caught(bug: Bug, symptoms: &[&str]) {
+    assert_caught_from(0, bug, symptoms);
+}
+
+fn assert_caught_from(first_seed: u64, bug: Bug, symptoms: &[&str]) {
     plant(Some(bug));
-    let mut failures = (0..500).filter_map(|seed| run(seed).err());
+    let mut failures = (first_seed..first_seed + 500).filter_map(|seed| run(seed).err());
     let is_caught = failures.any(|failure| symptoms.iter().any(|symptom| failure.contains(symptom)));
     plant(None);
     assert!(is_caught);
@@ -195,4 +213,14 @@ fn showing_what_no_majority_has_matched_is_caught() {
 #[test]
 fn a_deposed_member_that_carries_on_is_caught() {
     assert_caught(Bug::DeposedMemberCarriesOn, &["from a deposed process"]);
+}
+
+#[test]
+fn an_edition_that_rises_early_is_caught() {
+    assert_caught_from(WITH_UPGRADES, Bug::EditionRisesEarly, &["before all knew it"]);
+}
+
+#[test]
+fn a_member_that_applies_a_later_edition_is_caught() {
+    assert_caught_from(WITH_UPGRADES, Bug::LaterEditionApplied, &["of an unknown kind"]);
 }

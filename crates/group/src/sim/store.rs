@@ -1,5 +1,6 @@
 //! What the simulated replica keeps on its disk.
 
+use crate::agreed::edition::Edition;
 use crate::agreed::entry::MemberId;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
@@ -32,6 +33,8 @@ pub struct Store {
     pub serving: Vec<(MemberId, u32)>,
     #[n(10)]
     pub now: Duration,
+    #[n(12)]
+    pub edition: Edition,
     /// The position from which damage has made its outcomes wrong, and how. A snapshot carries it along.
     #[n(11)]
     pub wrong_since: Option<(usize, u64)>,

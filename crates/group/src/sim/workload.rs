@@ -25,10 +25,11 @@ impl Node {
 
     pub fn propose_at_least(&self, bytes: usize) -> impl Future<Output = Result<(), ProposeError>> + use<> {
         let (toy, stay) = (self.toy.clone(), self.toy.told.lock().stay.unwrap_or_default());
+        let edition = toy.told.lock().edition;
         let (mut oracle, process) = (self.toy.oracle.lock(), self.process.clone());
         let tag = oracle.proposals.len() as Tag;
         let after = self.last_proposal.lock().replace((stay, tag)).filter(|&(then, _)| then == stay);
-        oracle.proposals.push(Proposal { stay, after: after.map(|(_, tag)| tag), outcome: None });
+        oracle.proposals.push(Proposal { stay, after: after.map(|(_, tag)| tag), outcome: None, edition });
         let ((outcome, wait), session) = (oneshot::channel(), process.outbox.session());
         process.outbox.propose(
             tag,

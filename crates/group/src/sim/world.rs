@@ -7,6 +7,7 @@ use super::oracle::Oracle;
 use super::pause;
 use super::replica::Toy;
 use super::workload::Node;
+use crate::agreed::edition::Edition;
 use crate::config::Seat;
 use crate::host::Traffic;
 use crate::member::{self, Parts};
@@ -14,7 +15,7 @@ use crate::net::link::Dialler;
 use crate::net::operator::Operator;
 use crate::net::wire::Hello;
 use crate::replica::Boxing;
-use crate::status::Phase;
+use crate::status::{Phase, TOO_OLD};
 use crate::task::simulated::{Owner, kill, spawn_as};
 use crate::task::spawn;
 use crate::tuning::Tuning;
@@ -44,6 +45,8 @@ pub struct Computer {
     /// Its removal has been asked for.
     pub is_leaving: bool,
     pub is_scrapped: bool,
+    /// The latest edition that its program knows.
+    pub knows: Edition,
 }
 
 impl Computer {
@@ -62,6 +65,8 @@ pub struct World {
     pub tolerates_one: AtomicBool,
     /// A member that must start again for a new incarnation takes its leave, as a real one does. Otherwise it is killed.
     pub restarts_gently: AtomicBool,
+    /// The operator upgrades a member that says that it is too old.
+    pub upgrades: AtomicBool,
     computers: Mutex<Vec<Computer>>,
     pub machine: Arc<SimMachine>,
     owners: AtomicU64,
@@ -78,6 +83,7 @@ impl World {
             longest_gap: Arc::default(),
             tolerates_one: AtomicBool::default(),
             restarts_gently: AtomicBool::default(),
+            upgrades: AtomicBool::default(),
             computers: Mutex::default(),
             machine: Arc::new(SimMachine::new()),
             owners: AtomicU64::new(1),
@@ -185,6 +191,7 @@ impl World {
             is_weak_by_damage: false,
             is_leaving: false,
             is_scrapped: false,
+            knows: 0,
         });
         computers.len() - 1
     }
@@ -213,7 +220,9 @@ impl World {
         // A store is synced as it is opened.
         disk.0.lock().synced_store = None;
         let (told, vote) = Default::default();
-        let toy = Toy { member: seat.member, disk: disk.clone(), oracle: self.oracle.clone(), told, vote };
+        let knows = computer.knows;
+        self.oracle.lock().known.entry(seat.member).and_modify(|known| *known = knows.max(*known)).or_insert(knows);
+        let toy = Toy { member: seat.member, knows, disk: disk.clone(), oracle: self.oracle.clone(), told, vote };
         toy.told.lock().has_met_damage = disk.0.lock().image.has_bad_page && fastrand::bool();
         let (toy, world) = (Arc::new(toy), self.clone());
         let parts = Parts {
@@ -225,6 +234,7 @@ impl World {
             network: Arc::new(Port { net: self.net.clone(), site }),
             disk: Arc::new(disk),
             upgrade: None,
+            knows,
         };
         spawn_as(owner, async move {
             let process = member::launch(parts, accepted).await.unwrap();
@@ -344,6 +354,11 @@ impl World {
                         self.swap_disk(site, |image| *image = Image::default());
                     }
                     Some(Phase::Refused(why)) if why.contains("another process") => self.kill(site),
+                    Some(Phase::Refused(why)) if why == TOO_OLD && self.upgrades.load(Ordering::Relaxed) => {
+                        self.kill(site);
+                        self.computer(site).knows += 1;
+                    }
+                    Some(Phase::Refused(why)) if why == TOO_OLD => continue,
                     Some(Phase::Removed) if self.computer(site).is_leaving => continue,
                     Some(fate) => panic!("site {site} is {fate:?}"),
                     None if must_restart && self.restarts_gently.load(Ordering::Relaxed) => {

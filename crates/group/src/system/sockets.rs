@@ -23,8 +23,8 @@ const KERNEL_UNSENT: u32 = 4 << 20;
 const FRAMES_AHEAD: usize = 64;
 /// Bounds what strangers can make a member hold.
 const HANDSHAKES: usize = 256;
-/// The byte before TLS, by which a connection goes to its threads. It changes with the meaning of the log's entries, so
-/// that members which would apply them differently do not hear each other.
+/// The byte before TLS, by which a connection goes to its threads. Up to 0.7 it changed with the meaning of the
+/// log's entries. It never changes again: [editions](crate::Edition) keep members from applying them differently.
 const FOR_THE_LOG: u8 = b'o';
 const FOR_CONTENT: u8 = b'f';
 /// Every version from 0.6 on shakes hands after this one, and then closes.

@@ -8,8 +8,16 @@ use std::fmt;
 use std::time::Duration;
 
 /// Lines of the nodes' logs that show what the faults have reached.
-const COUNTED: [&str; 6] =
-    ["has a bad page", "copies it afresh", DIFFERS, "has a new incarnation", "tries a new start", "lacks copies"];
+const COUNTED: [&str; 7] = [
+    "has a bad page",
+    "copies it afresh",
+    DIFFERS,
+    "has a new incarnation",
+    "tries a new start",
+    "lacks copies",
+    "entry of the later kind",
+];
+const UNREADABLE: &str = "an entry that this version cannot read";
 const DIFFERS: &str = "differs from the majority";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +101,7 @@ impl Checker {
 
     pub fn on_log_line(&mut self, line: &str) {
         COUNTED.iter().filter(|words| line.contains(*words)).for_each(|words| self.count(format!("log: {words}")));
-        self.require(!line.contains("panicked"), || line.into());
+        self.require(!line.contains("panicked") && !line.contains(UNREADABLE), || line.into());
         self.require(self.may_differ || !line.contains(DIFFERS), || format!("the same log gave two outcomes: {line}"));
     }
 

@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use futures_util::future::join_all;
 use splitmesh_group::MemberId;
 use splitmesh_lockstep::{DiskFaults, Machine};
-use splitmesh_planted::FAULTY_MEMORY;
+use splitmesh_planted::{FAULTY_MEMORY, LATER_VERSION};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -59,6 +59,8 @@ pub enum Fault {
     BadBodies,
     /// Cut the field office's power, perhaps after failed syncs
     FieldCrash,
+    /// Restart each member in turn as the next version, with a further kind of entry, in a build with planted bugs
+    Upgrade,
     /// Have a member carry commands out wrongly for a while, in a build with planted bugs
     FaultyMemory,
     /// The same at the leader, while a follower needs its database. That is one fault too many, so it is drawn only if named
@@ -74,6 +76,7 @@ pub struct Nemesis {
     /// A member is here once for each fault that has cost it data which it may not have back yet.
     weak: RefCell<Vec<Machine>>,
     is_replacing: Cell<bool>,
+    has_upgraded: Cell<bool>,
 }
 
 impl Nemesis {
@@ -85,6 +88,7 @@ impl Nemesis {
                 old_disks: Default::default(),
                 weak: Default::default(),
                 is_replacing: false.into(),
+                has_upgraded: false.into(),
             },
             network.world.rng(),
         );
@@ -121,6 +125,7 @@ impl Nemesis {
                     self.revive(&[member]).await;
                 }
             }
+            Fault::Upgrade => self.upgrade().await?,
             Fault::PowerCut => self.cut_power(&[member]).await,
             Fault::Blackout => self.cut_power(members).await,
             Fault::Pause => {
@@ -257,6 +262,25 @@ impl Nemesis {
             self.old_disks.take();
             self.is_replacing.set(false);
         }
+    }
+
+    /// As docs/members.md says. A second call leaves it to the first.
+    async fn upgrade(&self) -> io::Result<()> {
+        let (network, world) = (&self.network, &self.network.world);
+        if self.has_upgraded.replace(true) {
+            return Ok(());
+        }
+        for &member in &network.members {
+            fs::write(network.data(member).with_file_name(LATER_VERSION), "")?;
+            if let Some(process) = network.process(member) {
+                world.terminate(process);
+                network.in_time("a member to stop", async { _ = world.ended(process).await }).await;
+                self.revive(&[member]).await;
+            }
+            network.in_time("an upgraded member to serve", network.until_serving(member)).await;
+        }
+        world.sleep(Duration::from_secs(1)).await;
+        Ok(())
     }
 
     async fn spoil_memory(&self, member: Machine, spell: impl Future<Output = ()>) -> io::Result<()> {

@@ -90,3 +90,14 @@ fn a_snapshot_that_no_majority_has_matched_is_caught() {
 fn a_vote_from_an_old_disk_is_caught() {
     assert_caught(Bug::VoteFromOldDisk, "ambush");
 }
+
+#[test]
+fn members_upgrade_in_turn_under_load_and_then_apply_a_further_kind_of_entry() {
+    let said = run(None, "--seeds 0..2 --members 3 --faults upgrade");
+    assert!(said.contains("entry of the later kind") && !said.contains("has a new incarnation"), "{said}");
+}
+
+#[test]
+fn a_further_kind_of_entry_that_comes_before_all_know_it_is_caught() {
+    assert_caught(Bug::LaterKindUsedEarly, "upgrade");
+}

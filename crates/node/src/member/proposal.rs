@@ -1,5 +1,6 @@
 //! An entry of the log, after its manifest. It has no content, but only says which of the manifest's blobs is what.
 
+use super::later_version;
 use crate::runtime::{Operation, Precondition};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ pub struct Proposal {
     pub network_time: Option<Time>,
 }
 
+/// It is stored by position. A new variant goes at the end, and needs a new [edition](splitmesh_group::LATEST_EDITION).
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Action {
     /// Without room its content has not been written, and only a repeat is answered.
@@ -80,7 +82,7 @@ impl Proposal {
     /// An entry may have only a manifest.
     pub fn decode(entry: &[u8]) -> Result<(Manifest, Option<Self>), Unreadable> {
         let (manifest, rest) = postcard::take_from_bytes(entry).map_err(|_| Unreadable)?;
-        let proposal = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
+        let proposal = (!rest.is_empty() && !later_version::is_its_kind(rest)).then(|| postcard::from_bytes(rest));
         Ok((manifest, proposal.transpose().map_err(|_| Unreadable)?))
     }
 }

@@ -159,6 +159,7 @@ impl Member {
         })?;
         runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
         runtime.spawn(limits::run(transfers.clone()));
+        runtime.spawn(super::later_version::propose_its_kind(transfers.clone()));
         runtime.spawn(checking::watch_live_rows(transfers.clone(), new_reader(&shared)?));
         let history_reader = new_reader(&shared)?;
         runtime.spawn(super::old_history::fetch(transfers.clone(), history_reader.clone(), to_store.clone()));

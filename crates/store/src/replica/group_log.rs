@@ -5,6 +5,13 @@ use crate::{DiskKey, Error, Result, Store, rebuild, upgrade};
 use splitmesh_group::Standing;
 use std::path::{Path, PathBuf};
 
+/// From this format on, members upgrade one at a time and keep their logs.
+const FIRST_WITH_EDITIONS: u32 = 8;
+const _: () = assert!(
+    database::FORMAT == FIRST_WITH_EDITIONS,
+    "a member's store must keep its format until the log's edition rises: docs/internals/replication.md#editions"
+);
+
 pub fn folder(dir: &Path) -> PathBuf {
     dir.join("group")
 }
@@ -43,7 +50,7 @@ pub(crate) fn refuse_if_behind(db: &Database, dir: &Path, key: &DiskKey) -> Resu
     )))
 }
 
-/// A member's store that an earlier version wrote.
+/// A member's store that version 0.7 or an earlier one wrote.
 pub struct EarlierReplica {
     /// `None` if it has applied nothing.
     pub checkpoint: Option<Vec<u8>>,
@@ -80,7 +87,7 @@ impl Store {
             crate::repair::mend(dir);
             database::connect(dir)
         })?;
-        if !(upgrade::FIRST_ENCRYPTED..database::FORMAT).contains(&database::format(&db)?) {
+        if !(upgrade::FIRST_ENCRYPTED..FIRST_WITH_EDITIONS).contains(&database::format(&db)?) {
             return Ok(None);
         }
         let db = Database::unlock(db, key)?;

@@ -63,6 +63,7 @@ pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: 
     });
     match reply {
         Some(Reply::Pulse(pulse)) => {
+            process.end_if_too_old_for(pulse.edition);
             process.peers.note_round_trip(member, asked_at.elapsed());
             if process.log.leader().is_some_and(|leader| leader.member == member) {
                 process.follow_clock(pulse.now, asked_at.elapsed());

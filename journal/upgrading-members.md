@@ -49,3 +49,34 @@ The log has no outcomes, and the replay judges by this version's limits. 0.5 ref
 | Freeze each version's limits | They rest on when a cancel or a verdict frees room, which differs too. That is the first option above again. |
 | Refuse every log that has a send | Nearly every power cut would then need the old program. |
 | **Refuse only if a limit is within reach** | Chosen, at 70 lines. It assumes that nothing was freed, and that all mail is one token's to one recipient. So with the defaults it refuses from about a fifth of the outbox on, needlessly at times. |
+
+## One at a time, from 0.8 on
+
+All of the above stops the office, and R28 forbids that from 0.8 on. It had to be built into 0.8, since the *earlier* program must know when to keep away.
+[Editions](../docs/internals/replication.md#editions) are what it does. The options were weighed on paper.
+
+| option | verdict |
+| --- | --- |
+| Each entry names its version, and a member stops at one that it cannot read | The first upgraded member would stop the other two. |
+| The leader gathers versions from pulses, and logs a rise | A new command and a new duty for the leader. A pulse can be seconds old, and of a process that has since been replaced. |
+| An operator's command ends the upgrade | The way back stays open for as long as they like. But an office whose operator forgets it keeps a fixed bug, and its next upgrade must span two editions. |
+| **`Enter` says what the process knows, and the edition is the least over all members** | Chosen. It is a function of the log, so there is no new entry, timer or duty. The way back closes with the last member. |
+
+The first draft remembered what each member knew after it had left. Then an operator who had stopped one to put the old version back would have found it shut out, since another's start ended the upgrade meanwhile.
+So a member that is away counts as knowing nothing. The price is that a dead member holds the edition back until it is replaced, which `member list` says.
+One case remains: a member that is killed and put back within the second in which the last one enters. It exits, and says which version it needs.
+
+An earlier program has four ways to learn that it is too old, since each of the first three can be unreadable or absent: its checkpoint, the log, a poll and a pulse.
+The poll keeps an empty member from copying a store of a later format. Its pulse is for an entry of the group's own that it cannot decode, and no test has such an entry.
+
+### How it was tested
+
+No later version exists. So a build for the tests becomes one if its folder has the file `later-version`: it knows one more edition, and under that it proposes five entries a second which this version cannot decode.
+
+| where | what | planted bugs that it catches |
+| --- | --- | --- |
+| The group's simulator, seeds from 4,000,000,000 | Programs change at random, also back, among all other faults | An edition that rises early, and a member that applies one that it does not know |
+| `lockstep --faults upgrade` | The office's own program, member by member, under clients whose every answer is checked | The further kind, proposed before the edition has risen |
+
+**Not tested:** a later format of the store. A member's must change only with the edition, and nothing does that yet, so the crate refuses to compile if the format rises. Whoever writes format 9 must write that step.
+Nothing notices a change of an outcome that forgets to raise the edition, until two releases can be run side by side. Members would then differ, and stop or copy each other, as R25 has it.

@@ -54,6 +54,8 @@ pub enum Bug {
     BarrierAsksNoMajority,
     /// A barrier takes the word of a voter's process that a later one has replaced.
     BarrierCountsTwin,
+    /// A barrier takes the word of a voter that follows a later leader.
+    BarrierIgnoresBallot,
     /// The log's edition rises as soon as one member knows a later one.
     EditionRisesEarly,
     /// A member goes on applying a log whose edition it does not know.

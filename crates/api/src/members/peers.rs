@@ -241,16 +241,18 @@ async fn ask_owners(api: &Api, ids: Vec<(MessageId, Priority)>) -> Result<Vec<Ac
     let mut activities = api.office.ask(move |office, _, _| own_activities(office, &asked)).await?;
     let Some(peers) = &api.office.peers else { return Ok(activities) };
     let shard_map = peers.view_state.borrow().shard_map.clone();
-    for member in peers.others() {
+    let ask_owner = async |member| {
         let places: Vec<usize> =
             (0..ids.len()).filter(|place| shard_map.owner_of(ids[*place].0.to) == Some(member)).collect();
-        if !places.is_empty() {
-            let question = Question::Activities(places.iter().map(|place| ids[*place]).collect());
-            let mut theirs = ask_briefly::<Vec<Activity>>(peers, member, &question).await.into_iter().flatten();
-            places
-                .into_iter()
-                .for_each(|place| activities[place] = theirs.next().unwrap_or(Activity::Waiting(Reason::Queued)));
-        }
+        (!places.is_empty()).then_some(())?;
+        let question = Question::Activities(places.iter().map(|place| ids[*place]).collect());
+        Some((places, ask_briefly::<Vec<Activity>>(peers, member, &question).await))
+    };
+    for (places, theirs) in join_all(peers.others().into_iter().map(ask_owner)).await.into_iter().flatten() {
+        let mut theirs = theirs.into_iter().flatten();
+        places
+            .into_iter()
+            .for_each(|place| activities[place] = theirs.next().unwrap_or(Activity::Waiting(Reason::Queued)));
     }
     Ok(activities)
 }

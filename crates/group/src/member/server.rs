@@ -53,6 +53,7 @@ async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> 
                     _ if process.fate.borrow().is_some() => at_once(Reply::Unable),
                     (Some(Request::Announce(entry, digest)), Some(caller)) => {
                         if !process.peers.is_superseded(caller.process) {
+                            early_commit::note_committed(&process, entry);
                             announcements::take(&process, caller.member, entry, digest);
                         }
                         continue;

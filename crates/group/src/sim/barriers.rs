@@ -32,7 +32,7 @@ fn a_barrier_takes_one_round_trip_at_any_member_and_waits_for_no_earlier_one() {
     }
 }
 
-/// So that a leader which applies nothing still serves.
+/// So that a member which applies nothing still serves.
 fn patient() -> Tuning {
     Tuning { grace: 1000, ..Tuning::default() }
 }
@@ -72,4 +72,41 @@ fn a_barrier_takes_no_word_from_a_process_that_has_been_replaced() {
 fn a_barrier_that_counts_a_twin_is_caught() {
     plant(Some(Bug::BarrierCountsTwin));
     with_tuned_group(&patient(), 5, 5, read_beside_a_twin);
+}
+
+/// The leader is frozen, and a learner gets its vote. The one voter that it then reaches has applied none of that.
+async fn read_at_a_deposed_leader(world: Arc<World>) {
+    let leader = world.leader().unwrap();
+    let voters = world.node(leader).unwrap().process.membership().all_voters();
+    let (followers, learners): (Vec<_>, Vec<_>) =
+        (0..4).filter(|&site| site != leader).partition(|&site| voters.contains(&(site as u16)));
+    *world.longest_gap.lock() = None;
+    pause(1000..=1000).await;
+    let (frozen, [next, laggard]) = (world.computer(leader).owner.unwrap(), [followers[0], followers[1]]);
+    world.computer(laggard).disk.0.lock().entry_time = Duration::from_secs(600);
+    assert_eq!(world.node(leader).unwrap().propose().await, Ok(()));
+    pause(500..=500).await;
+    simulated::pause(frozen);
+    world.net.cuts.send_modify(|cuts| {
+        cuts.paths.extend([next, learners[0]].into_iter().flat_map(|site| [(leader, site), (site, leader)]));
+        cuts.walls.insert((laggard, leader));
+    });
+    world.until("another leads", 10, || world.leader() != Some(leader)).await;
+    if world.leader() == Some(next) {
+        assert_eq!(world.node(next).unwrap().propose().await, Ok(()));
+        simulated::resume(frozen);
+        assert!(!world.node(leader).unwrap().read().await);
+    }
+}
+
+#[test]
+fn a_barrier_takes_no_word_from_a_voter_that_follows_a_later_leader() {
+    with_tuned_group(&patient(), 4, 10, read_at_a_deposed_leader);
+}
+
+#[test]
+#[should_panic = "a barrier passed at"]
+fn a_barrier_that_ignores_ballots_is_caught() {
+    plant(Some(Bug::BarrierIgnoresBallot));
+    with_tuned_group(&patient(), 4, 10, read_at_a_deposed_leader);
 }

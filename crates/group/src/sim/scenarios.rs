@@ -128,6 +128,26 @@ fn a_proposal_takes_one_sync_and_two_hops_and_one_more_from_a_follower() {
 }
 
 #[test]
+fn a_learner_waits_no_longer_for_its_proposal_than_a_voter() {
+    with_group(4, 3, |world| async move {
+        (*world.longest_gap.lock(), *world.net.delays.lock()) = (None, (0, 0));
+        *world.net.distance.lock() = Duration::from_millis(10);
+        world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().sync_millis = 3..=3);
+        let mut nodes = world.members().into_iter().filter_map(|site| world.node(site));
+        let learner = nodes.find(|node| !node.process.membership().is_voter(node.process.me)).unwrap();
+        let mut times = Vec::new();
+        for _ in 0..5 {
+            pause(300..=500).await;
+            let start = Instant::now();
+            assert_eq!(learner.propose().await, Ok(()));
+            times.push(start.elapsed().as_millis());
+        }
+        times.sort_unstable();
+        assert_eq!(times[2], 33, "{times:?}");
+    });
+}
+
+#[test]
 fn a_proposal_waits_for_no_earlier_round_between_distant_members() {
     for count in [3, 5] {
         with_group(count, 2, |world| async move {

@@ -10,7 +10,9 @@ use crate::task::spawn;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 pub struct Node {
     pub process: Arc<Process>,
@@ -53,10 +55,13 @@ impl Node {
         has_passed
     }
 
-    /// As a client's read, which takes the replica as it then is.
+    /// As a client's read, which takes the replica as it then is. A long poll does so once there is news.
     async fn read_and_show(&self) {
         if !self.read().await {
             return;
+        }
+        if chance(50) {
+            _ = timeout(Duration::from_secs(1), self.process.applied.subscribe().changed()).await;
         }
         let (is_right, session) =
             (self.toy.with_store(|store| store.wrong_since.is_none()), self.process.outbox.session());

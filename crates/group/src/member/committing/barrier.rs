@@ -119,7 +119,7 @@ fn are_enough(heard: &BTreeMap<MemberId, Witness>, leader: Ballot, voters: &Memb
     let counts = |voter| {
         heard.get(&voter).is_some_and(|own| {
             let mut met = heard.values().filter_map(|witness| witness.processes.get(&voter));
-            own.leader == leader
+            (own.leader == leader || is_planted(Bug::BarrierIgnoresBallot))
                 && (met.all(|met| Some(met) == own.processes.get(&voter)) || is_planted(Bug::BarrierCountsTwin))
         })
     };

@@ -45,8 +45,14 @@ fn commit(process: &Process) -> Option<()> {
     let most = synced.get(&leader.member).min(synced.get(&process.me))?;
     let has_majority = |entry: &&LogId| membership.is_quorum(|voter| synced.get(&voter) >= Some(entry));
     let entry = *synced.values().filter(has_majority).max()?.min(most);
-    let is_settled = membership.id == process.applied().membership.id;
-    (is_settled && process.log.contains(entry)? && process.raft().is_some()).then_some(())?;
+    (membership.id == process.applied().membership.id).then_some(())?;
+    note_committed(process, entry)
+}
+
+/// Also for an entry that a voter has applied. A learner so hears of it a hop before the leader could tell it.
+pub fn note_committed(process: &Process, entry: LogId) -> Option<()> {
+    let is_of_leader = process.log.leader() == Some(entry.leader) && entry.leader.member != process.me;
+    (is_of_leader && process.log.contains(entry)? && process.raft().is_some()).then_some(())?;
     process
         .committed
         .send_if_modified(|committed| std::mem::replace(committed, Some(entry).max(*committed)) < Some(entry));

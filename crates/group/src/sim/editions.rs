@@ -7,12 +7,20 @@ use super::world::World;
 use super::{chance, pause};
 use crate::agreed::edition::Edition;
 use crate::status::{Phase, TOO_OLD};
+use crate::task::spawn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-/// For a seed's run. Each new program runs from its member's next start.
+/// For a seed's run. All members but one are upgraded at once, and later programs run from their members' next starts.
 pub async fn change_programs(world: Arc<World>) {
     world.upgrades.store(true, Ordering::Relaxed);
+    for site in world.members().into_iter().skip(1) {
+        install_and_serve(&world, site, 1).await;
+    }
+    spawn(draw_programs(world));
+}
+
+async fn draw_programs(world: Arc<World>) {
     while world.longest_gap.lock().is_some() {
         if let Some(site) = fastrand::choice(world.members()) {
             world.computer(site).knows = if chance(15) { 0 } else { fastrand::u16(1..=2) };
@@ -33,7 +41,7 @@ async fn install(world: &Arc<World>, site: Site, knows: Edition) {
 
 async fn install_and_serve(world: &Arc<World>, site: Site, knows: Edition) {
     install(world, site, knows).await;
-    world.until("all serve", 10, || world.all_serve()).await;
+    world.until("all serve", 40, || world.all_serve()).await;
 }
 
 async fn until_too_old(world: &World, site: Site) {

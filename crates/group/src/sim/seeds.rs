@@ -62,7 +62,7 @@ async fn simulate(seed: u64) -> Summary {
         spawn(lag_and_read(world.clone()));
     }
     if seed >= WITH_UPGRADES {
-        spawn(change_programs(world.clone()));
+        change_programs(world.clone()).await;
     }
     Nemesis::rage(world.clone(), fastrand::usize(2..=12), seed >= WITH_BAD_PAGES).await;
     world.note("healed");

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 pub struct Log {
     held: Mutex<Held>,
@@ -30,6 +31,8 @@ pub struct Log {
     /// The last entry that was appended, once it is durable. It may have been cut off since.
     pub synced: watch::Sender<Option<LogId>>,
     is_syncing_vote: AtomicBool,
+    /// When its ballot last changed.
+    voted_at: Mutex<Option<Instant>>,
     pub testament: Arc<Mutex<Keeper>>,
 }
 
@@ -75,6 +78,7 @@ impl Log {
             is_failing: Arc::default(),
             sync_times: wal.times.clone(),
             is_syncing_vote: AtomicBool::default(),
+            voted_at: Mutex::default(),
             memberships: watch::Sender::default(),
             synced: watch::Sender::default(),
         };
@@ -205,7 +209,14 @@ impl Log {
         Ok(())
     }
 
+    pub fn has_voted_within(&self, time: Duration) -> bool {
+        self.voted_at.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
     pub fn set_vote(&self, vote: Vote) {
+        if vote.ballot != self.vote().ballot {
+            *self.voted_at.lock() = Some(Instant::now());
+        }
         self.change_base(&mut self.held.lock(), |base| base.ballot = vote.ballot);
         self.vote.send_if_modified(|old| std::mem::replace(old, vote) != vote);
     }

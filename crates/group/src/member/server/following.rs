@@ -42,7 +42,7 @@ pub async fn answer(process: &Process, request: RaftRequest) -> Option<Reply> {
                 }
             })
         }
-        RaftRequest::Vote { last, .. } if last < floor => {
+        RaftRequest::Vote { vote, last, is_trial, .. } if last < floor || is_trial && is_late_rival(process, vote) => {
             Some(Reply::Voted { vote: process.log.vote(), last: process.log.last(), is_granted: false })
         }
         RaftRequest::Vote { vote, last, handed_over_by, is_trial } => {
@@ -71,6 +71,11 @@ pub async fn answer(process: &Process, request: RaftRequest) -> Option<Reply> {
             Some(Reply::Done)
         }
     }
+}
+
+/// A higher ballot of the same term deposes that term's winner, and then loses for lack of the winner's first entry.
+fn is_late_rival(process: &Process, rival: Vote) -> bool {
+    rival.ballot.term <= process.log.vote().ballot.term && process.log.has_voted_within(process.tuning.lease)
 }
 
 /// Raft takes a membership for committed once another follows it, and would never cut it. A new era may have lost both.

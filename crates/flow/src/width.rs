@@ -18,30 +18,11 @@ pub struct Prices {
     pub copy: f64,
     /// The processor time that one share takes through one relay. A second relay adds half.
     pub frame: f64,
-    /// A millisecond of a lane's delay.
-    pub delay: f64,
 }
 
 impl Default for Prices {
     fn default() -> Self {
-        Self { kilobyte: 2.0, link_time: 2.5, copy: 40.0, frame: 1.5, delay: 1.0 }
-    }
-}
-
-/// On a faster path the lanes are most of the wait, so their delay counts for more as the rate rises.
-const QUICK_KBIT_S: f64 = 20_000.0;
-/// From here on bytes get cheaper instead, which makes plans narrower,
-const AMPLE_KBIT_S: f64 = 100_000.0;
-/// until a frame is priced as 3 KB, which is about what it costs a processor.
-const FASTEST_KBIT_S: f64 = 400_000.0;
-
-impl Prices {
-    /// A path whose rate is not known may be thin.
-    fn on_path(self, kbit_s: Option<u32>) -> Self {
-        let rate = f64::from(kbit_s.unwrap_or(0));
-        let delay = self.delay * rate.clamp(QUICK_KBIT_S, AMPLE_KBIT_S) / QUICK_KBIT_S;
-        let part = AMPLE_KBIT_S / rate.clamp(AMPLE_KBIT_S, FASTEST_KBIT_S);
-        Self { kilobyte: self.kilobyte * part, copy: self.copy * part, delay, ..self }
+        Self { kilobyte: 2.0, link_time: 2.5, copy: 40.0, frame: 1.5 }
     }
 }
 
@@ -170,7 +151,7 @@ pub fn choose(
     (loss, spread): (f64, Spread),
     (routes, stock_columns): (&Routes, usize),
 ) -> Option<Width> {
-    let (payload_len, prices) = (request.payload_len.max(1), prices.on_path(request.kbit_s));
+    let payload_len = request.payload_len.max(1);
     let least_bytes = least_copies(policy, spread, routes)? * payload_len as f64;
     let two_relay = routes.all.iter().filter(|route| route.lane.second.is_some()).count();
     let ms_per_byte_sent = 8.0 / f64::from(request.kbit_s.unwrap_or(UNKNOWN_KBIT_S).max(1));
@@ -187,7 +168,6 @@ pub fn choose(
             + prices.kilobyte / 1000.0
             + prices.copy / payload_len as f64,
         ms_per_frame: prices.frame * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
-        delay_price: prices.delay,
         slow_code_ms: prices.frame * payload_len as f64 / SLOW_CODE_BYTES_PER_FRAME,
     };
     Margin::all(policy).into_iter().enumerate().find_map(|(rank, margin)| search.cheapest(rank, margin))
@@ -265,7 +245,6 @@ struct Search {
     ms_per_byte_sent: f64,
     ms_per_byte_spent: f64,
     ms_per_frame: f64,
-    delay_price: f64,
     slow_code_ms: f64,
 }
 
@@ -335,13 +314,13 @@ impl Search {
             let rest = wire_bytes(share_len - ahead) as f64;
             spent += price_of(stocked, rest);
             start_ms = stocked as f64 * rest * self.ms_per_byte_sent;
-            wait_ms = start_ms + self.delay_price * f64::from(self.stocked.delay_ms);
+            wait_ms = start_ms + f64::from(self.stocked.delay_ms);
         }
         // The slowest lanes are sent first, so a band's last share leaves when only nearer bands are left.
         for (&delay_ms, &up_to_band) in self.bands.delays_ms.iter().zip(lanes) {
             if up_to_band > nearer {
                 let left_ms = start_ms + (timely - nearer) as f64 * bytes * self.ms_per_byte_sent;
-                wait_ms = wait_ms.max(left_ms + self.delay_price * f64::from(delay_ms));
+                wait_ms = wait_ms.max(left_ms + f64::from(delay_ms));
             }
             if spent + wait_ms >= to_beat {
                 return None;

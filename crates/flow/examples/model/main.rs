@@ -51,8 +51,6 @@ struct Args {
     copy: f64,
     #[arg(long, default_value_t = Prices::default().frame)]
     frame: f64,
-    #[arg(long, default_value_t = Prices::default().delay)]
-    delay: f64,
 }
 
 /// What became of one message.
@@ -85,8 +83,7 @@ fn send(args: &Args, network: &Network) -> anyhow::Result<(Vec<Outcome>, Vec<Vec
     if args.blind {
         ends.iter_mut().flatten().for_each(|end| end.delay_ms = 0);
     }
-    let Args { kilobyte, link_time, copy, frame, delay, .. } = *args;
-    let prices = Prices { kilobyte, link_time, copy, frame, delay };
+    let prices = Prices { kilobyte: args.kilobyte, link_time: args.link_time, copy: args.copy, frame: args.frame };
     let mut planners: Vec<_> = (0..offices).map(|_| Planner::with_prices(prices)).collect();
     let mut uplink_free_ms = vec![0.0_f64; offices];
     let (mut outcomes, mut arrivals) = (Vec::new(), vec![Vec::new(); offices]);

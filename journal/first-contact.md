@@ -38,6 +38,8 @@ The first idea was to release a first message as soon as it decodes. [runs.md](r
 wrong. So the challenge runs beside the shares. It needs three one-way trips, but on the two fastest lanes, while the
 message needs nearly its slowest, and for a large message it hides behind the uplink entirely.
 
+[An early offer](early-offer.md) has since taken the challenge off most first messages' path.
+
 ## What it costs
 
 A first message to an office that turns out to be offline has been keyed, so it can become `overdue` where it would otherwise

@@ -13,6 +13,7 @@ mod custodian;
 mod damaged_start;
 mod drift;
 mod earlier_log;
+mod early_settling;
 mod entries;
 mod gate;
 mod holding;

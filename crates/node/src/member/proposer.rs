@@ -1,5 +1,6 @@
 //! Seals the content of the office's commands and its clients' requests, and hands them to the writer.
 
+use super::early_settling::EarlySettling;
 use super::proposal::{Action, Proposal};
 use super::shared::Shared;
 use super::waiters::Proposed;
@@ -10,21 +11,18 @@ use splitmesh_protocol::store::{Command, Content, Handling, Limits, to_key};
 use splitmesh_sharing::Piece;
 use splitmesh_store::{Sealer, Staging};
 use std::io;
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Instant;
 
 /// One entry takes no more of the office's commands once it has this much, so that the next can be on its way.
 const ENTRY_BYTES: usize = 1 << 20;
 /// Nor more than a member applies in a few milliseconds, since reads and clients' requests wait behind it.
 const ENTRY_COMMANDS: usize = 128;
-/// A delivery that has no room would hold up for ever the very commands that make room, so those then go ahead of it. That a
-/// message was collected is true whatever came before, and applying it again in its turn changes nothing.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Proposer {
     pub shared: Arc<Shared>,
-    pub runtime: tokio::runtime::Handle,
 }
 
 /// The office's commands that are yet to be proposed.
@@ -35,19 +33,20 @@ struct Chain {
     bytes: usize,
     /// With those that have been.
     count: u64,
+    settling: EarlySettling,
 }
 
 impl Proposer {
     /// Fails only if the system's random source does.
     pub fn run(
         &self,
-        requests: &mpsc::Receiver<Vec<Request>>,
+        requests: &Receiver<Vec<Request>>,
         sealer: &Sealer,
         loader: &Loader,
         signals: &Signals,
     ) -> io::Result<()> {
         let mut chain = Chain::default();
-        while let Ok(first) = requests.recv() {
+        while let Some(first) = self.next_requests(requests, &mut chain.settling) {
             for request in first.into_iter().chain(requests.try_iter().flatten()) {
                 match request {
                     Request::Apply(command) => {
@@ -74,6 +73,21 @@ impl Proposer {
             self.propose_commands(&mut chain, sealer, signals)?;
         }
         Ok(())
+    }
+
+    /// While it waits for them, it lets settlements pass the entries that are stuck.
+    fn next_requests(&self, requests: &Receiver<Vec<Request>>, settling: &mut EarlySettling) -> Option<Vec<Request>> {
+        loop {
+            let is_waiting = |ticket| self.shared.waiters.proposed.lock().contains_key(&ticket);
+            while let Some(action) = settling.take_stuck(Instant::now(), is_waiting) {
+                self.shared.propose_aside(action);
+            }
+            let Some(due_at) = settling.due_at() else { return requests.recv().ok() };
+            match requests.recv_timeout(due_at.saturating_duration_since(Instant::now())) {
+                Err(RecvTimeoutError::Timeout) => {}
+                received => return received.ok(),
+            }
+        }
     }
 
     fn limits(&self) -> Limits {
@@ -125,15 +139,7 @@ impl Proposer {
         let entry = proposal.at(signals.network_time()).encode();
         let ticket = self.shared.waiters.ticket(Some(Proposed::Office { commands: chain.count, contents }));
         self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes, without_room });
-        if !settlements.is_empty() {
-            let proposer = self.clone();
-            self.runtime.spawn(async move {
-                tokio::time::sleep(STUCK_AFTER).await;
-                if proposer.shared.waiters.proposed.lock().contains_key(&ticket) {
-                    proposer.shared.propose_aside(Action::Commands { map_version, commands: settlements });
-                }
-            });
-        }
+        chain.settling.follow(Instant::now(), ticket, map_version, settlements);
         Ok(())
     }
 

@@ -186,7 +186,7 @@ impl Member {
                 questions,
             )),
             group,
-            proposer: Proposer { shared, runtime: runtime.handle().clone() },
+            proposer: Proposer { shared },
             to_store,
             data: folder.data_path(),
             history_bytes: limits.history_bytes,
@@ -267,8 +267,7 @@ impl Member {
 
     /// Fails with the reason, if the member could not go on.
     pub fn stop(self, is_restarting: bool) -> Result<store::Result<()>> {
-        let Self { group, proposer: Proposer { shared, .. }, to_store, data, store_thread, custodian, runtime, .. } =
-            self;
+        let Self { group, proposer: Proposer { shared }, to_store, data, store_thread, custodian, runtime, .. } = self;
         let phase = group.status().borrow().phase.clone();
         shared.is_stopping.store(true, Relaxed);
         let _ = shared.copies.nudges.try_send(Nudge::Look);

@@ -56,7 +56,7 @@ impl Role {
 }
 
 pub struct Host {
-    node: Node,
+    pub node: Node,
     pub role: Role,
     pub context: Context,
     pub sockets: Sockets,
@@ -263,6 +263,11 @@ impl Host {
 
     fn lets_through(&mut self, network: &Network, on: Connection, bytes: &[u8]) -> bool {
         let Ok(frame) = Frame::parse(bytes) else { return true };
+        if let (Node::Relay(_), Frame::Ping) = (self.node, &frame)
+            && let Ok(mut pings) = network.pings.lock()
+        {
+            *pings.entry(on.peer()).or_default() += 1;
+        }
         if network.filter.as_ref().is_some_and(|filter| !filter(self.node, &frame)) {
             return false;
         }

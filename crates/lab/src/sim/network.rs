@@ -66,6 +66,8 @@ pub struct Network {
     /// What met a cut is resent at ever longer pauses, as real TCP does, and not as soon as the cut heals.
     pub tcp_backs_off: bool,
     pub filter: Option<Filter>,
+    /// By their sender, the pings that have reached relays while a filter was set.
+    pub pings: std::sync::Mutex<FxHashMap<HostIndex, usize>>,
 }
 
 impl Network {

@@ -8,7 +8,8 @@ use crate::sim::Sim;
 use crate::workload::{Action, Node, Target};
 use anyhow::Result;
 use splitmesh_protocol::wire::Frame;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// A measured rate does not always come back under notes alone, so one such seed is no breach, and many are.
@@ -67,7 +68,7 @@ fn quickest_run(sim: &mut Sim, gap: Duration) -> Duration {
 
 fn median_wait(sim: &mut Sim, gap: Duration) -> Duration {
     sim.run_for(REST);
-    let (began, seen) = (sim.now(), watch_frames(sim));
+    let (began, bytes) = (sim.now(), watch_frames(sim));
     let send = |_| {
         let row = sim.send(FOCUS.0, FOCUS.1, 100);
         sim.run_for(gap);
@@ -76,46 +77,42 @@ fn median_wait(sim: &mut Sim, gap: Duration) -> Duration {
     let rows = Vec::from_iter((0..NOTES).map(send));
     sim.run_until(LONGEST_WAIT, |sim| sim.wait_of(rows[NOTES - 1]).is_some());
     sim.set_filter(None);
-    if let Ok(seen) = seen.lock() {
-        check_pings(sim, &seen, sim.now() - began);
-    }
+    check_pings(sim, bytes.load(Relaxed), sim.now() - began);
     let mut waits = Vec::from_iter(rows.iter().map(|row| sim.wait_of(*row).unwrap_or(LONGEST_WAIT)));
     waits.sort_unstable();
     waits[NOTES / 2]
 }
 
-struct Seen {
-    /// By office.
-    pongs: Vec<usize>,
-    bytes_between_offices: usize,
-}
-
-fn watch_frames(sim: &mut Sim) -> Arc<Mutex<Seen>> {
-    let seen = Arc::new(Mutex::new(Seen { pongs: vec![0; sim.offices()], bytes_between_offices: 0 }));
-    let shared = seen.clone();
-    sim.set_filter(Some(Box::new(move |node, frame| {
-        match (node, frame, shared.lock()) {
-            (Node::Office(office), Frame::Pong { .. }, Ok(mut seen)) => seen.pongs[office] += 1,
-            (_, Frame::Forward { body, .. }, Ok(mut seen)) => seen.bytes_between_offices += body.len() + HEADERS,
-            _ => {}
+/// Starts to count pings, and gives the count of bytes between offices.
+fn watch_frames(sim: &mut Sim) -> Arc<AtomicUsize> {
+    let bytes = Arc::new(AtomicUsize::new(0));
+    let shared = bytes.clone();
+    sim.network.pings = Default::default();
+    sim.set_filter(Some(Box::new(move |_, frame| {
+        if let Frame::Forward { body, .. } = frame {
+            shared.fetch_add(body.len() + HEADERS, Relaxed);
         }
         true
     })));
-    seen
+    bytes
 }
 
-fn check_pings(sim: &mut Sim, seen: &Seen, time: Duration) {
+/// Pongs would not do, since a jammer sends them unasked.
+fn check_pings(sim: &mut Sim, bytes_between_offices: usize, time: Duration) {
     let budget = sim.options.tuning.links.budget;
-    let (depth, bytes) = (budget.depth_for(sim.workload().relays.len()) as f64, seen.bytes_between_offices as f64);
+    let (depth, bytes) = (budget.depth_for(sim.workload().relays.len()) as f64, bytes_between_offices as f64);
     let for_trouble = depth * (1.0 + time.div_duration_f64(budget.refill)) + bytes / budget.bytes_for_a_frame as f64;
     let for_rates = f64::from(budget.probes.burst)
         + time.div_duration_f64(budget.probes.interval)
         + bytes / budget.bytes_for_a_probe[0] as f64;
-    for (office, &pongs) in seen.pongs.iter().enumerate() {
+    let by_host = std::mem::take(&mut sim.network.pings).into_inner().unwrap_or_default();
+    for office in 0..sim.offices() {
+        let own = by_host.iter().filter(|(host, _)| sim.hosts[**host].node == Node::Office(office));
+        let pings: usize = own.map(|(_, pings)| pings).sum();
         let members = sim.seats().iter().filter(|seat| seat.0 == office).count().max(1) as f64;
         let allowed = (for_trouble + for_rates + OTHER_PINGS_A_SECOND * time.as_secs_f64()) * members;
-        if pongs as f64 > allowed {
-            let what = format!("office {office} had {pongs} pongs in {time:.1?}, and its budget allows {allowed:.0}");
+        if pings as f64 > allowed {
+            let what = format!("office {office} sent {pings} pings in {time:.1?}, and its budget allows {allowed:.0}");
             sim.checker.breach(Promise::Progress, what);
         }
     }

@@ -99,3 +99,15 @@ fn mail_waits_for_an_office_that_is_down_and_outlives_its_senders_crash() {
     assert_eq!(recipient.run(&["recv"]).ok().stdout(), "second");
     recipient.run(&["recv"]).code(5);
 }
+
+#[test]
+fn a_local_network_with_members_can_have_short_shares() {
+    let network = Network::with(&["--offices", "2", "--relays", "48", "--members", "3", "--sharing", "short"]);
+    let (members, field) = network.pair();
+    // Each has then heard what the other reads.
+    field.wait_for_state(&field.send(members, b"hello", &[]), "delivered");
+    let body = seeded_bytes(32, 9 << 20);
+    let sent = members.wait_for_state(&members.send(field, &body, &[]), "delivered");
+    assert!(sent["exposure"]["sharings"].as_array().unwrap().iter().all(|it| it["kind"] == "short"), "{sent}");
+    assert!(field.run(&["recv"]).ok().0.stdout == body);
+}

@@ -117,3 +117,15 @@ fn a_fleet_so_thin_that_small_messages_cost_many_times_their_size_is_warned_of()
     assert!(warning(&[3; 12]).contains("a message of 4 KB cost 15"), "{}", warning(&[3; 12]));
     assert_eq!(warning(&[10; 12]), "");
 }
+
+#[test]
+fn short_shares_are_as_safe_on_fewer_relays() {
+    let [full, short] = ["full", "short"].map(|kind| {
+        let planned = || plan(&fleet(&[20; 12]), &["--bytes", "4000", "--sharing", kind, "--json"]);
+        cost_if_safe(planned(), 240);
+        let plan = planned().json();
+        assert_eq!(plan["kind"], kind);
+        plan["shares"].as_array().unwrap().len()
+    });
+    assert!(short < full, "{short} and {full}");
+}

@@ -138,6 +138,10 @@ impl Founded {
         updates.extend(network.first_offices(blueprint)?);
         network.roster = Roster::trusted(&updates)?;
         network.roster.apply_all(network.roster.sign_first_voters(&network.delegate)?.as_slice())?;
+        // Otherwise they would all say so as they start, and keep each other from finding the roster settled.
+        for office in network.offices.iter().filter(|_| blueprint.sharing == SharingKind::Short) {
+            network.roster.apply(&network.roster.sign_profile_again(office)?)?;
+        }
         Ok(network)
     }
 

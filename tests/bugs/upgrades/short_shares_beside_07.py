@@ -38,7 +38,8 @@ def carry(sender, to, size):
 
 def kinds(size):
     # The answer shows HQ what Goma now reads.
-    carry("Goma", "HQ", 1)
+    if (first := carry("Goma", "HQ", 100)) not in ("full", "short"):
+        return first
     return [carry("HQ", "Goma", size), carry("HQ", "Old", size), carry("Old", "HQ", size)]
 
 

@@ -78,6 +78,8 @@ The same workload, with the two builds in turn. These are ms beyond the floor, f
 The later build also had other work on sending, so these compare builds. With the barrier alone (seed 54001), inbound went from 178 to 167 at p50 and from 221 to 199 at p90, and outbound from 223 to 220.
 The simulator has each change by itself: a barrier takes 20 ms at any member, and a learner's proposal 33 ms as a voter's does. A headquarters of one machine had a p50 of 92 each way, in a quieter hour.
 
+Near members lost no rate. `measure.py overload-cpu --once --members 3 --rate=5000 --offices 9 --relays 60 --seconds 8 --seed 54021` read 4,222 and 5,139 a second in its last third before, and 4,773 and 5,012 now, on the same four cores. The full flood was not run.
+
 ## The second after a silent leader
 
 A send [once waited 1.7 s](zone-outage-at-scale.md#the-leader-fails) though a new leader served after 0.6. **That run is still not explained.** With three members and the leader cut off, the same workload had these:

@@ -78,5 +78,8 @@ No later version exists. So a build for the tests becomes one if its folder has 
 | The group's simulator, seeds from 4,000,000,000 | Programs change at random, also back, among all other faults | An edition that rises early, and a member that applies one that it does not know |
 | `lockstep --faults upgrade` | The office's own program, member by member, under clients whose every answer is checked | The further kind, proposed before the edition has risen |
 
+Twelve seeds of lockstep mixed the upgrade with kills, power cuts, pauses, replacements and old or empty disks, with no breach. One run on real processes took three members from the release build to the later one under load.
+All 2,790 messages were read once and in order. A member that was then put back exited with its advice, and served again with the later build.
+
 **Not tested:** a later format of the store. A member's must change only with the edition, and nothing does that yet, so the crate refuses to compile if the format rises. Whoever writes format 9 must write that step.
 Nothing notices a change of an outcome that forgets to raise the edition, until two releases can be run side by side. Members would then differ, and stop or copy each other, as R25 has it.

@@ -7,6 +7,8 @@ use crate::{OfficeTuning, Stream, Time};
 pub(super) struct Departures {
     last_stream: Option<Stream>,
     next_at: Time,
+    /// Other queues have been asked to load their mail for the next train.
+    has_called_company: bool,
 }
 
 impl Departures {
@@ -20,8 +22,18 @@ impl Departures {
         self.last_stream.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last))
     }
 
+    pub fn has_called_company(&self) -> bool {
+        self.has_called_company
+    }
+
+    /// Returns whether this is the first call since the last launch.
+    pub fn call_company(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_called_company, true)
+    }
+
     pub fn on_launch(&mut self, now: Time, stream: Stream, tuning: &OfficeTuning) {
         let saved_from = now.saturating_sub(tuning.train_gap * tuning.train_burst);
-        *self = Self { last_stream: Some(stream), next_at: self.next_at.clamp(saved_from, now) + tuning.train_gap };
+        let next_at = self.next_at.clamp(saved_from, now) + tuning.train_gap;
+        *self = Self { last_stream: Some(stream), next_at, has_called_company: false };
     }
 }

@@ -1,8 +1,10 @@
 //! Gets messages under way: loads them, plans a train, splits it, and waits until its ledger is durable.
 
+use super::boarding::{board, largest_to_join};
+use super::cargo::{Cargo, Part};
 use super::mailbox::addressee_beyond;
 use super::planning::{Plan, stored_plan, train_limit};
-use super::queue::Queue;
+use super::queue::{Queue, memory_for};
 use super::stock::OwnStock;
 use super::transfer::{LastSent, Transfer};
 use super::{Path, Sender};
@@ -41,14 +43,9 @@ impl Sender {
             self.reload(cx, priority);
             while self.launch(cx, path, priority).is_some() {}
         }
-        self.outbox.queues_mut().iter_mut().filter(|queue| !queue.is_loading()).for_each(|queue| queue.reserved = 0);
-        // What could not leave yet stays in memory only while that is idle, and its turn is near.
-        let is_near = may_launch && !self.planning.has_no_plan();
-        let near_bytes = self.pipeline_bytes(cx).max(2 * cx.tuning.train_bytes);
-        let keep = if is_near { cx.room.to_read_ahead.min(near_bytes) } else { 0 };
-        let wanted = self.wanted.map_or(0, |(_, bytes)| bytes.min(cx.tuning.small_message));
-        for queue in self.outbox.queues_mut().iter_mut().filter(|queue| queue.ready.len() > 1 || keep == 0) {
-            queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
+        let is_boarding = self.departures.has_called_company() && self.outbox.queues().iter().any(Queue::is_loading);
+        if !is_boarding {
+            self.unload_waiting(cx, may_launch);
         }
         let (is_idle, kbit_s) = (may_launch && self.may_stock(cx), self.kbit_s(cx));
         // Short shares have no key to send ahead.
@@ -63,20 +60,46 @@ impl Sender {
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
     }
 
-    /// The store has refused the keys of the train with this message. That train must be gone before its command counts
-    /// as durable, which would give it a permit. The later ones of its queue could not be delivered without it.
-    pub fn on_no_room_to_key(&mut self, cx: &mut Context, id: QueueId, position: u64) {
-        let Some(queue) = self.outbox.get_mut(id) else { return };
-        let refused = self.transfers.iter().find(|it| it.queue == id && it.positions.contains(&position));
-        match refused {
-            // The last ledger stands, and its lanes may come back.
-            Some(transfer) if transfer.manifest.rescue > 0 => cx.emit(Event::Links(LinkHint::NeedMore)),
-            Some(transfer) => queue.note_unkeyed(&transfer.positions),
-            None => {}
+    /// What could not leave yet stays in memory only while that is idle, and its turn is near.
+    fn unload_waiting(&mut self, cx: &Context, may_launch: bool) {
+        let is_near = may_launch && !self.planning.has_no_plan();
+        let near_bytes = self.pipeline_bytes(cx).max(2 * cx.tuning.train_bytes);
+        let keep = if is_near { cx.room.to_read_ahead.min(near_bytes) } else { 0 };
+        let wanted = self.wanted.map_or(0, |(_, bytes)| bytes.min(cx.tuning.small_message));
+        for queue in self.outbox.queues_mut() {
+            if !queue.is_loading() {
+                queue.reserved = 0;
+            }
+            if queue.ready.len() > 1 || keep == 0 {
+                queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
+            }
         }
-        queue.paused_until = cx.now + cx.tuning.retry_pause;
-        queue.awaits_room = Some(queue.awaits_room.map_or(position, |first| first.min(position)));
-        self.drop_transfers(|transfer| transfer.queue == id && transfer.positions.last() >= Some(&position));
+    }
+
+    /// The store has refused the keys of the train with this message. That train must be gone before its command counts
+    /// as durable, which would give it a permit. The later ones of its queues could not be delivered without it.
+    pub fn on_no_room_to_key(&mut self, cx: &mut Context, id: QueueId, position: u64) {
+        let refused = self.transfers.iter().find(|it| it.cargo.has(id, position));
+        // The last ledger stands, and its lanes may come back.
+        let is_rescue = refused.is_some_and(|transfer| transfer.manifest.rescue > 0);
+        if is_rescue {
+            cx.emit(Event::Links(LinkHint::NeedMore));
+        }
+        let mut waiting = vec![(id, position)];
+        for Part { queue, positions } in refused.into_iter().flat_map(|transfer| transfer.cargo.parts()) {
+            let Some(own) = self.outbox.get_mut(*queue) else { continue };
+            if !is_rescue {
+                own.note_unkeyed(positions);
+            }
+            waiting.extend(positions.iter().find(|at| *queue != id && own.owes(**at)).map(|at| (*queue, *at)));
+        }
+        for (id, position) in waiting {
+            if let Some(queue) = self.outbox.get_mut(id) {
+                queue.paused_until = cx.now + cx.tuning.retry_pause;
+                queue.awaits_room = Some(queue.awaits_room.map_or(position, |first| first.min(position)));
+            }
+            self.drop_transfers(|transfer| transfer.cargo.positions_in(id).last() >= Some(&position));
+        }
     }
 
     pub fn erase_spare_keys(&mut self, cx: &mut Context) {
@@ -94,8 +117,7 @@ impl Sender {
     fn note_room_found(&mut self) {
         for queue in self.outbox.queues_mut() {
             let Some(first) = queue.awaits_room else { continue };
-            let is_keyed =
-                |it: &Transfer| it.queue == queue.id && it.permit().is_some() && it.positions.contains(&first);
+            let is_keyed = |it: &Transfer| it.permit().is_some() && it.cargo.has(queue.id, first);
             if !queue.owes(first) || self.transfers.iter().any(is_keyed) {
                 queue.awaits_room = None;
             }
@@ -123,8 +145,9 @@ impl Sender {
         }
     }
 
-    /// The streams of one priority take turns. Within one, the oldest queue goes first.
-    fn next_queue(&self, cx: &Context, path: &Path, priority: Priority) -> Option<usize> {
+    /// The streams of one priority take turns, and within one the oldest queue goes first. Gives the queue whose turn it
+    /// is, and the other queues of mail that could go.
+    fn next_queues(&self, cx: &Context, path: &Path, priority: Priority) -> Option<(usize, Vec<usize>)> {
         let (queues, awaits_notes) = (self.outbox.queues(), self.awaits_notes(cx, priority));
         let may_go = |at: &usize| {
             let queue = &queues[*at];
@@ -156,7 +179,10 @@ impl Sender {
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
         let after = self.departures.next_place(queues);
         let notes = (0..queues.len()).filter(|at| queues[*at].has_own_tombstone());
-        notes.chain(waiting).chain(after..queues.len()).chain(0..after).find(may_go)
+        let at = notes.chain(waiting).chain(after..queues.len()).chain(0..after).find(may_go)?;
+        let is_mail = |at: &usize| !queues[*at].id.stream.is_of_parcels();
+        let others = (at + 1..queues.len()).chain(0..at).take_while(|_| is_mail(&at)).filter(may_go).filter(is_mail);
+        Some((at, others.collect()))
     }
 
     /// A recipient that is crowded or answers late is short of time, and a short train costs as many frames as a full one.
@@ -168,25 +194,25 @@ impl Sender {
             path.links.crowded_window == Some(0)
                 || it.last_sent.map_or(path.lag, |sent| overdue(sent).max(path.lag)) > cx.tuning.crowded_delay()
         };
-        let mut earlier = self.transfers.iter().filter(|it| it.queue == queue.id && it.permit().is_some());
+        let mut earlier = self.transfers.iter().filter(|it| it.permit().is_some() && !it.cargo.positions_in(queue.id).is_empty());
         is_short && queue.id.stream.priority() != Priority::Urgent && queue.is_next_unkeyed() && earlier.any(is_late)
     }
 
     /// Where a queue's next transfer belongs. Mail that goes again passes the later mail of its stream, which waits for it.
-    fn place_for(&self, at: usize) -> usize {
+    pub(super) fn place_for(&self, at: usize) -> usize {
         let queue = &self.outbox.queues()[at];
-        let is_later = |it: &Transfer| match it.queue == queue.id {
-            true => it.positions.first().copied() > queue.next(),
-            false if it.queue.stream != queue.id.stream => queue.has_own_tombstone(),
-            false => self.outbox.earlier(at).all(|earlier| earlier.id != it.queue),
+        let is_later = |it: &Transfer| match it.cargo.part_in(queue.id.stream) {
+            Some(part) if part.queue == queue.id => part.positions.first().copied() > queue.next(),
+            Some(part) => self.outbox.earlier(at).all(|earlier| earlier.id != part.queue),
+            None => queue.has_own_tombstone(),
         };
         self.transfers.iter().position(is_later).unwrap_or(self.transfers.len())
     }
 
     /// Starts one transfer, or the load that it needs. `None` if no more can start now.
     fn launch(&mut self, cx: &mut Context, path: &Path, priority: Priority) -> Option<()> {
-        let at = self.next_queue(cx, path, priority)?;
-        let (tuning, rate) = (cx.tuning, self.assumed_kbit_s(cx));
+        let (at, others) = self.next_queues(cx, path, priority)?;
+        let (tuning, kbit_s, rate) = (cx.tuning, self.kbit_s(cx), self.assumed_kbit_s(cx));
         let ahead = &self.transfers[..self.place_for(at)];
         let own = || ahead.iter().filter(|transfer| transfer.priority() == priority);
         let unsent: usize = own().map(Transfer::unsent_bytes).sum();
@@ -204,13 +230,16 @@ impl Sender {
         };
         let is_link_short = unsent <= bytes_in(tuning.key_lead() + asking, rate)
             && own().filter(is_preparing).count() < tuning.preparing;
-        // A full train gains nothing by waiting for company.
+        // A full train gains nothing by waiting for company, on however many channels its mail lies.
+        let all = || others.iter().chain([&at]).map(|at| &self.outbox.queues()[*at]);
+        let ready_bytes: usize = all().map(Queue::ready_bytes).sum();
         let pipeline_room = self.pipeline_bytes(cx).saturating_sub(unsent);
         let fills_pipeline =
-            pipeline_room >= tuning.train_bytes && (queue.ready_bytes() >= train_bytes || queue.has_unloaded());
+            pipeline_room >= tuning.train_bytes && (ready_bytes >= train_bytes || all().any(Queue::has_unloaded));
         let awaits_company = cx.now < self.departures.next_at()
             && priority != Priority::Urgent
-            && queue.ready_bytes() < tuning.prompt_train;
+            && ready_bytes < tuning.prompt_train
+            && !self.departures.has_called_company();
         let is_due = (is_link_short && !awaits_company || fills_pipeline)
             && ahead.len() < tuning.transfers_at(self.downlink.kbit_s(), priority)
             && self.transfers.len() < Control::MAX_TRANSFERS
@@ -241,32 +270,52 @@ impl Sender {
                 queue.load(cx, bytes);
             }
         }
-        if !is_due || is_empty || is_futile {
+        if !is_due || is_futile {
+            return None;
+        }
+        let riders = self.riders(cx, at, &others);
+        self.load_company(cx, &riders);
+        let is_coming = |queue: &Queue| queue.is_loading() && queue.ready.is_empty();
+        if is_empty || riders.iter().any(|at| is_coming(&self.outbox.queues()[*at])) {
             return None;
         }
         if self.withdraw_parcels_for_ended_keys(cx, at) {
             return Some(());
         }
-        let Some(plan) = self.plan(cx, path, at) else { return self.pass_turn(cx, at) };
-        let plan = match plan {
-            Ok(plan) => plan,
-            Err(positions) => {
-                self.rescue_stored(cx, at, positions);
-                return Some(());
+        let seats = board(self.outbox.queues(), &riders, largest_to_join(cx, rate));
+        let positions = Vec::from_iter(seats.iter().map(|(at, message)| (*at, message.position)));
+        let (queues, (lead, first)) = (self.outbox.queues(), seats[0]);
+        let plan = match queues[lead].next_keying(first) {
+            None => stored_plan(cx, path.links, &seats),
+            Some(keying) => {
+                // A rescue spends none.
+                let stock = self.stock.as_mut().filter(|_| keying == 0);
+                let ahead = stock.map(|stock| stock.ahead(cx, path.links)).unwrap_or_default();
+                let was_waiting = self.planning.awaits_links();
+                let plan = self.planning.plan(cx, path.links, (queues, &seats), kbit_s, (&ahead, self.rng.u64(..)));
+                if plan.is_none() {
+                    // The answer to an offer brings the recipient's newest report.
+                    self.outbox.is_outdated |= !was_waiting;
+                    return self.pass_turn(cx, at);
+                }
+                plan
             }
         };
+        let Some(plan) = plan else {
+            self.rescue_stored(cx, &positions);
+            return Some(());
+        };
         // The messages' own bytes are held already, and go once they are split.
-        let held: usize =
-            self.outbox.queues()[at].ready.iter().take(plan.train.shapes().len()).map(super::queue::memory_for).sum();
-        let held = held.max(self.outbox.queues()[at].reserved);
-        let queue = &self.outbox.queues()[at];
-        let needed = plan.share_bytes() + queue.patch_for(queue.ready.front()?).map_or(0, Patch::working_bytes);
+        let seats = &seats[..plan.train.shapes().len()];
+        let held = seats.iter().map(|(_, message)| memory_for(message)).sum::<usize>().max(queues[at].reserved);
+        let needed = plan.share_bytes() + queues[lead].patch_for(first).map_or(0, Patch::working_bytes);
+        let places = Vec::from_iter(seats.iter().map(|(at, _)| *at));
         if self.take_memory(cx, priority, needed.saturating_sub(held)).is_none() {
             self.outbox.queues_mut()[at].launch_bytes = needed;
             self.wanted = self.wanted.map(|(first, bytes)| (first, bytes.max(needed)));
             return None;
         }
-        self.start(cx, path, at, plan);
+        self.start(cx, path, (at, &places), plan);
         Some(())
     }
 
@@ -279,37 +328,28 @@ impl Sender {
             .then(|| queues[at].paused_until = self.planning.retry_at().min(cx.now + cx.tuning.retry_pause))
     }
 
-    fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Vec<u64>>> {
-        let queue = &self.outbox.queues()[at];
-        let Some(keying) = queue.next_keying(queue.ready.front()?) else {
-            return Some(stored_plan(cx, path.links, queue));
-        };
-        // A rescue spends none.
-        let stock = self.stock.as_mut().filter(|_| keying == 0);
-        let ahead = stock.map(|stock| stock.ahead(cx, path.links)).unwrap_or_default();
-        let (was_waiting, kbit_s) = (self.planning.awaits_links(), self.kbit_s(cx));
-        let plan = self.planning.plan(cx, path.links, &self.outbox.queues()[at], kbit_s, (&ahead, self.rng.u64(..)));
-        // The answer to an offer brings the recipient's newest report.
-        self.outbox.is_outdated |= plan.is_none() && !was_waiting;
-        plan.map(Ok)
-    }
-
-    fn start(&mut self, cx: &mut Context, path: &Path, at: usize, plan: Plan) {
+    /// In the turn of the queue at `at`. `places` has the queue of each of the plan's messages.
+    fn start(&mut self, cx: &mut Context, path: &Path, (at, places): (usize, &[usize]), mut plan: Plan) {
         let (bytes, place) = (plan.share_bytes(), self.place_for(at));
         let turn = turn_for(cx, bytes, self.downlink.kbit_s());
-        let queue = &mut self.outbox.queues_mut()[at];
-        let messages = queue.take_ready(plan.train.shapes().len());
-        let addressees = messages.iter().filter_map(|message| addressee_beyond(queue.id, message)).collect();
-        let mut transfer = match queue.patch_for(&messages[0]).zip(messages[0].keying.as_ref()) {
-            Some((patch, keying)) => Transfer::start_patch(cx, queue.id, (patch, plan), (&messages[0], keying), turn),
-            None => self.transfer_of(cx, path, at, (messages, plan), turn),
+        let lead = &self.outbox.queues()[places[0]];
+        let new_keying = lead.ready.front().and_then(|first| lead.next_keying(first));
+        let (cargo, messages) = self.take_cargo(places, &mut plan.train);
+        if new_keying.is_some() {
+            places.iter().for_each(|at| self.outbox.queues_mut()[*at].keyed_at = cx.now);
+        }
+        let lead = &self.outbox.queues()[places[0]];
+        let addressees = messages.iter().filter_map(|message| addressee_beyond(lead.id, message)).collect();
+        let mut transfer = match lead.patch_for(&messages[0]).zip(messages[0].keying.as_ref()).filter(|_| places.len() == 1) {
+            Some((patch, keying)) => Transfer::start_patch(cx, cargo, (patch, plan), (&messages[0], keying), turn),
+            None => self.transfer_of(cx, path, (cargo, new_keying), (messages, plan), turn),
         };
         transfer.addressees = addressees;
         if path.is_stranger {
-            cx.emit(Event::Speculated(bytes.min(self.window.left(transfer.queue.stream.priority(), cx.tuning))));
+            cx.emit(Event::Speculated(bytes.min(self.window.left(transfer.priority(), cx.tuning))));
         }
         self.window.on_begin();
-        self.departures.on_launch(cx.now, transfer.queue.stream, cx.tuning);
+        self.departures.on_launch(cx.now, self.outbox.queues()[at].id.stream, cx.tuning);
         self.transfers.insert(place, transfer);
         self.note_progress(cx.now);
     }
@@ -318,16 +358,13 @@ impl Sender {
         &mut self,
         cx: &mut Context,
         path: &Path,
-        at: usize,
+        (cargo, new_keying): (Cargo, Option<u8>),
         (mut messages, plan): (Vec<Message>, Plan),
         turn: Time,
     ) -> Transfer {
-        let queue = &mut self.outbox.queues_mut()[at];
-        let new_keying = queue.next_keying(&messages[0]);
         let rescue = new_keying.or(messages[0].keying.as_ref().map(|keying| keying.rescue)).unwrap_or(0);
         if new_keying.is_some() {
             messages.iter_mut().for_each(|message| message.keying = None);
-            queue.keyed_at = cx.now;
         }
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
         let seqs = messages.iter().map(|message| message.seq).collect();
@@ -335,7 +372,7 @@ impl Sender {
         let stock = may_spend.then(|| self.stock.get_or_insert_with(|| OwnStock::new(self.term).into()));
         let spent = stock.and_then(|stock| stock.spend(cx, &plan, self.transfers.is_empty()));
         let mut manifest = Manifest {
-            incarnation: queue.id.incarnation,
+            incarnation: cargo.first_queue().incarnation,
             sharing,
             rescue,
             patches: None,
@@ -347,7 +384,7 @@ impl Sender {
         if messages[0].keying.as_ref().is_some_and(|keying| !cx.author().has_signed(&keying.key, &keying.shape)) {
             manifest.waiver = Some(cx.author().waive(&manifest));
         }
-        let mut transfer = Transfer::start(cx, queue.id, (manifest, plan.checked), (messages, spent), turn);
+        let mut transfer = Transfer::start(cx, cargo, (manifest, plan.checked), (messages, spent), turn);
         if let Some(ack) = self.recipient.resumable(transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
             transfer.note_sent(cx.now, path.count, cx.tuning);
@@ -377,11 +414,13 @@ impl Sender {
     pub fn on_split(&mut self, cx: &mut Context, ticket: u64, split: Result<Split, Error>) {
         let Some(at) = self.transfers.iter().position(|transfer| transfer.awaits(ticket)) else { return };
         let transfer = &self.transfers[at];
-        let (queue, Some(first)) = (transfer.queue, transfer.message_ids(cx.lineage.office).next()) else { return };
+        let Some(first) = transfer.message_ids(cx.lineage.office).next() else { return };
         match split {
             Ok(split) => {
                 let transfer = self.transfers.remove(at).on_split(cx, split, &mut self.keyings);
-                self.outbox.get_mut(queue).into_iter().for_each(|queue| queue.note_keyed(&transfer.positions));
+                for Part { queue, positions } in transfer.cargo.parts() {
+                    self.outbox.get_mut(*queue).into_iter().for_each(|queue| queue.note_keyed(positions));
+                }
                 return self.transfers.insert(at, transfer);
             }
             Err(error @ Error::Entropy(_)) => {
@@ -390,7 +429,9 @@ impl Sender {
             }
             Err(_) => {
                 cx.emit(Event::Warn(Warning::Damaged(first)));
-                self.outbox.withdraw(cx, queue, transfer.positions.iter().copied().collect(), Reason::Corrupt);
+                for Part { queue, positions } in transfer.cargo.parts() {
+                    self.outbox.withdraw(cx, *queue, positions.iter().copied().collect(), Reason::Corrupt);
+                }
             }
         }
         self.drop_transfers(|transfer| transfer.awaits(ticket));

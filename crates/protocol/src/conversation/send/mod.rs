@@ -1,5 +1,7 @@
 //! The sender's side of a conversation: turns queued messages into transfers, and sends them within its credit.
 
+mod boarding;
+mod cargo;
 mod credit;
 mod departures;
 mod keyings;

@@ -3,6 +3,7 @@
 mod chain;
 mod listing;
 
+use super::cargo::Part;
 use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, Contact, Content, Losses, Message, Outgoing, Reason, StoredQueue};
@@ -84,6 +85,12 @@ impl Outbox {
 
     pub fn get_mut(&mut self, id: QueueId) -> Option<&mut Queue> {
         self.index(id).map(|at| &mut self.queues[at])
+    }
+
+    /// Whether `holds` of any of these messages and its queue.
+    pub(super) fn has_any(&self, parts: &[Part], holds: impl Fn(&Queue, u64) -> bool) -> bool {
+        let is_in = |part: &Part, queue| part.positions.iter().rev().any(|position| holds(queue, *position));
+        parts.iter().any(|part| self.get(part.queue).is_some_and(|queue| is_in(part, queue)))
     }
 
     /// The queues of its stream that come before the one at `at`.

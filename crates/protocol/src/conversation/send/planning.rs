@@ -1,5 +1,6 @@
-//! Picks the messages of the next train, and the checked ledger that they travel under.
+//! Finds how long the next train is, and the checked ledger that it travels under.
 
+use super::boarding::Seat;
 use super::queue::Queue;
 use crate::Time;
 use crate::conversation::context::{Context, Event, LinkHint};
@@ -7,14 +8,13 @@ use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
 use crate::job::Patch;
 use crate::pacer::{bytes_in, time_to_send};
-use crate::store::Message;
+use crate::store::{Keying, Message};
 use crate::wire::Manifest;
 use splitmesh_flow::{Ahead, Checked, End, Ledger, Planner, Request, Slot, wire_bytes};
 use splitmesh_sharing::{Envelope, Shape, SharingKind, Train, payload_len, signed_payload_len};
 use std::borrow::Cow;
-use std::sync::Arc;
 
-/// The first so many of a queue's ready messages, and how they travel.
+/// The first so many of the messages that could board, and how they travel.
 pub(super) struct Plan {
     pub train: Train,
     pub checked: Checked,
@@ -50,7 +50,7 @@ pub(super) struct Planning {
     shunned: Option<Box<(Vec<Slot>, Time)>>,
 }
 
-fn payload(message: &Message) -> usize {
+pub(super) fn payload(message: &Message) -> usize {
     signed_payload_len(&message.content.envelope, message.content.body.len())
 }
 
@@ -62,9 +62,9 @@ pub(super) fn train_limit(cx: &Context, kbit_s: u32) -> usize {
 /// A train's messages wait for its end, and all behind it wait for its headers. For a backlog of B bytes and headers
 /// of H, trains of √(2HB) make the sum of those waits least. Trains under half the limit would cost
 /// more in bytes than they save in time, and so would those that a fast link sends within `key_lead`.
-fn best_train_len(cx: &Context, queue: &Queue, kbit_s: u32) -> usize {
+fn best_train_len(cx: &Context, backlog: usize, kbit_s: u32) -> usize {
     let headers = wire_bytes(0) * cx.links.ends().len().min(u8::MAX.into());
-    let (best, longest) = (queue.backlog_bytes().saturating_mul(2 * headers).isqrt(), train_limit(cx, kbit_s));
+    let (best, longest) = (backlog.saturating_mul(2 * headers).isqrt(), train_limit(cx, kbit_s));
     best.max(longest / 2).max(bytes_in(cx.tuning.key_lead(), kbit_s)).min(longest)
 }
 
@@ -79,23 +79,15 @@ fn longest_train(shapes: impl Iterator<Item = Shape>) -> Option<Train> {
     Train::new(shapes.take(Manifest::MAX_MESSAGES).take_while(fits).collect()).ok()
 }
 
-/// For messages that were keyed before: those at the front that have the same ledger. If that cannot carry them under
-/// the present rules, or to this recipient, their positions.
-pub(super) fn stored_plan(cx: &Context, theirs: &PeerLinks, queue: &Queue) -> Result<Plan, Vec<u64>> {
-    let positions = |count| queue.ready.iter().take(count).map(|message| message.position).collect::<Vec<_>>();
-    let first = queue.ready.front().and_then(|message| message.keying.as_ref()).ok_or_else(|| positions(1))?;
-    let keyings = queue.ready.iter().map_while(|it| it.keying.as_ref().filter(|_| queue.next_keying(it).is_none()));
-    let is_alike = |keying: &&crate::store::Keying| {
-        let has_same_ledger = Arc::ptr_eq(&keying.ledger, &first.ledger) || keying.ledger == first.ledger;
-        has_same_ledger
-            && (keying.sharing, keying.rescue, keying.shape.codec) == (first.sharing, first.rescue, first.shape.codec)
-    };
-    let (ledger, shape, alike) = (&first.ledger, first.shape, keyings.take_while(is_alike));
-    let train = longest_train(alike.clone().map(|keying| keying.shape));
-    let train = train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k));
-    let checked = (**ledger).clone().check(cx.links.roster().rules()).ok().filter(|_| theirs.allows(cx, shape.kind()));
-    let (train, checked) = train.zip(checked).ok_or_else(|| positions(alike.count()))?;
-    Ok(Plan { train, checked, stocked: 0 })
+/// For messages that were keyed before, under one ledger. `None` if that cannot carry them under the present rules,
+/// or to this recipient.
+pub(super) fn stored_plan(cx: &Context, theirs: &PeerLinks, seats: &[Seat]) -> Option<Plan> {
+    let keyings = seats.iter().map_while(|(_, message)| message.keying.as_ref());
+    let Keying { ledger, shape, .. } = keyings.clone().next()?;
+    let train = longest_train(keyings.map(|keying| keying.shape));
+    let train = train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k))?;
+    let checked = (**ledger).clone().check(cx.links.roster().rules()).ok().filter(|_| theirs.allows(cx, shape.kind()))?;
+    Some(Plan { train, checked, stocked: 0 })
 }
 
 /// Whether the shortest message could go now.
@@ -239,28 +231,27 @@ impl Planning {
         }
     }
 
-    /// For the messages at the front of the queue that need a new key.
+    /// For messages that need a new key.
     pub fn plan(
         &mut self,
         cx: &mut Context,
         theirs: &PeerLinks,
-        queue: &Queue,
+        (queues, seats): (&[Queue], &[Seat]),
         kbit_s: Option<u32>,
         (ahead, seed): (&Ahead, u64),
     ) -> Option<Plan> {
-        let (ready, rate) = (&queue.ready, kbit_s.unwrap_or(cx.tuning.nominal_kbit_s));
-        let (limit, largest) =
-            (best_train_len(cx, queue, rate), bytes_in(cx.tuning.key_lead(), rate).max(cx.tuning.largest_in_train()));
+        let (&(lead, first), rate) = (seats.first()?, kbit_s.unwrap_or(cx.tuning.nominal_kbit_s));
+        let backlogs = seats.chunk_by(|a, b| a.0 == b.0).map(|run| queues[run[0].0].backlog_bytes());
+        let limit = best_train_len(cx, backlogs.fold(0, usize::saturating_add), rate);
         let mut total = 0;
         let joins = |len: &usize| {
-            let joins = total == 0 || *len <= largest && total + len <= limit;
+            let joins = total == 0 || total + len <= limit;
             total += if joins { *len } else { 0 };
             joins
         };
-        let (keying, patch) = (queue.next_keying(ready.front()?), queue.patch_for(ready.front()?));
-        let is_alike = |message: &&Message| queue.next_keying(message) == keying && queue.patch_for(message).is_none();
-        let alike = ready.iter().take(Manifest::MAX_MESSAGES).take_while(is_alike).map(payload);
-        let lens: Vec<usize> = patch.map(Patch::payload_len).into_iter().chain(alike).take_while(joins).collect();
+        let (keying, patch) = (queues[lead].next_keying(first), queues[lead].patch_for(first));
+        let len_of = |(_, message): &Seat| patch.map_or_else(|| payload(message), Patch::payload_len);
+        let lens: Vec<usize> = seats.iter().map(len_of).take_while(joins).collect();
         if !cx.links.is_ready_for(total, &theirs.report) {
             self.waits_since.get_or_insert_with(|| cx.now.into());
             self.state = State::NotReady { until: (cx.now + cx.tuning.retry_pause).into() };

@@ -13,6 +13,7 @@ use crate::store::{CheckedDates, Command, Load, Loaded, Message, Outgoing, Reaso
 use crate::wire::{Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
+use splitmesh_sharing::{Envelope, payload_len};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -221,6 +222,13 @@ impl Queue {
     pub fn backlog_bytes(&self) -> usize {
         let mean = self.ready_bytes / self.ready.len().max(1);
         self.ready_bytes.saturating_add(mean.saturating_mul(self.unloaded.count() as usize))
+    }
+
+    /// What all that waits comes to in a train, if what is on disk is like the next of it.
+    pub fn least_payload(&self) -> usize {
+        let padded = payload_len(&Envelope::default(), 0);
+        let on_disk = self.next_len.max(padded).saturating_mul(self.unloaded.count() as usize);
+        self.ready_bytes.max(self.ready.len() * padded).saturating_add(on_disk)
     }
 
     pub fn ready_bytes(&self) -> usize {

@@ -1,5 +1,6 @@
 //! Acts on the recipient's acks, and sends again what it lacks.
 
+use super::queue::Queue;
 use super::transfer::{LastSent, Transfer};
 use super::{Path, Sender};
 use crate::conversation::context::{Context, Event};
@@ -21,8 +22,7 @@ impl Sender {
         }
         // A message that is asked for again while it is being keyed must not be loaded without its key.
         let is_requeued = |transfer: &&Transfer| {
-            let queue = self.outbox.get(transfer.queue).filter(|_| transfer.permit().is_none());
-            queue.is_some_and(|queue| transfer.positions.iter().any(|position| queue.is_unloaded(*position)))
+            transfer.permit().is_none() && self.outbox.has_any(transfer.cargo.parts(), Queue::is_unloaded)
         };
         let requeued: Vec<_> = self.transfers.iter().filter(is_requeued).map(|transfer| transfer.id).collect();
         self.drop_transfers(|transfer| requeued.contains(&transfer.id));

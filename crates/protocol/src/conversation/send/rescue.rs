@@ -3,6 +3,7 @@
 //! A rescue is a patch of the shares that the recipient lacks, or else the whole payload under a new key. Once it is
 //! launched, it is a transfer like any other.
 
+use super::cargo::Part;
 use super::planning::has_safe_plan;
 use super::transfer::Transfer;
 use super::{Path, Sender};
@@ -111,20 +112,21 @@ impl Sender {
     }
 
     fn replace_by_rescue(&mut self, at: usize, mut patch: Option<Box<Patch>>) {
-        let (queue, positions) = (self.transfers[at].queue, self.transfers[at].positions.clone());
-        if let Some(queue) = self.outbox.get_mut(queue) {
+        let parts = self.transfers[at].cargo.parts();
+        for Part { queue, positions } in parts {
+            let Some(queue) = self.outbox.get_mut(*queue) else { continue };
             positions.iter().for_each(|position| queue.mark_for_rescue(*position, patch.take()));
         }
         // A message that was asked for again can be in two transfers, and has only one next rescue.
-        self.drop_transfers(|it| {
-            it.queue == queue && it.positions.iter().any(|at| positions.binary_search(at).is_ok())
-        });
+        let replaced = Vec::from_iter(self.transfers.iter().filter(|it| it.cargo.overlaps(parts)).map(|it| it.id));
+        self.drop_transfers(|it| replaced.contains(&it.id));
     }
 
-    /// For the first messages of a queue, whose stored sharing cannot be read or no longer passes.
-    pub(super) fn rescue_stored(&mut self, cx: &mut Context, at: usize, positions: Vec<u64>) {
-        let queue = &mut self.outbox.queues_mut()[at];
-        positions.into_iter().for_each(|position| queue.mark_for_rescue(position, None));
+    /// For the messages at these positions, each with the place of its queue, whose stored sharing cannot be read or no
+    /// longer passes.
+    pub(super) fn rescue_stored(&mut self, cx: &mut Context, seats: &[(usize, u64)]) {
+        seats.iter().for_each(|(at, position)| self.outbox.queues_mut()[*at].mark_for_rescue(*position, None));
+        let queue = &self.outbox.queues()[seats[0].0];
         // Its rescues have run out of numbers.
         if let Some(first) = queue.ready.front().filter(|first| queue.next_keying(first).is_none()) {
             let (id, position) = (queue.id, first.position);

@@ -1,6 +1,7 @@
 //! What a sender has under way, which share goes next, and when to ask after it all.
 
 use super::Sender;
+use super::cargo::Part;
 use super::departures::Departures;
 use super::keyings::Keyings;
 use super::outbox::Outbox;
@@ -205,7 +206,7 @@ impl Sender {
 
     pub fn is_sending(&self, id: MessageId, now: Time, tuning: &OfficeTuning) -> bool {
         let carries = |transfer: &&Transfer| {
-            transfer.queue.incarnation == id.incarnation && transfer.manifest.seqs.binary_search(&id.seq).is_ok()
+            transfer.manifest.incarnation == id.incarnation && transfer.manifest.seqs.binary_search(&id.seq).is_ok()
         };
         self.transfers.iter().filter(carries).any(|transfer| !transfer.is_stalled(now, tuning))
     }
@@ -297,10 +298,9 @@ impl Sender {
     pub(super) fn drop_transfers(&mut self, goes: impl Fn(&Transfer) -> bool) {
         for transfer in self.transfers.extract_if(.., |transfer| goes(transfer)) {
             self.keyings.on_transfer_dropped();
-            self.outbox
-                .get_mut(transfer.queue)
-                .into_iter()
-                .for_each(|queue| queue.requeue(transfer.positions.iter().copied()));
+            for Part { queue, positions } in transfer.cargo.parts() {
+                self.outbox.get_mut(*queue).into_iter().for_each(|queue| queue.requeue(positions.iter().copied()));
+            }
         }
     }
 
@@ -308,16 +308,14 @@ impl Sender {
     pub(super) fn land(&mut self) {
         // The store leaves a settled message out of its train's keying, and then no share of it may leave.
         let may_lack_a_ledger = |transfer: &&Transfer| {
-            let is_owed = |position: &u64| self.outbox.get(transfer.queue).is_some_and(|queue| queue.owes(*position));
-            transfer.permit().is_none() && !transfer.positions.iter().all(is_owed)
+            let is_owed = |part: &Part| {
+                self.outbox.get(part.queue).is_some_and(|queue| part.positions.iter().all(|at| queue.owes(*at)))
+            };
+            transfer.permit().is_none() && !transfer.cargo.parts().iter().all(is_owed)
         };
         let spoilt: Vec<_> = self.transfers.iter().filter(may_lack_a_ledger).map(|transfer| transfer.id).collect();
         self.drop_transfers(|transfer| spoilt.contains(&transfer.id));
-        let is_over = |transfer: &mut Transfer| {
-            let queue = self.outbox.get(transfer.queue);
-            !queue.is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
-        };
-        self.transfers.extract_if(.., is_over).for_each(drop);
+        self.transfers.retain(|transfer| self.outbox.has_any(transfer.cargo.parts(), Queue::owes));
     }
 
     /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.
@@ -525,11 +523,12 @@ impl Sender {
 
     /// Leaves on disk all that may not go.
     pub(super) fn hold_back(&mut self, cx: &Context) {
-        let heals = |transfer: &Transfer| {
-            let damaged = self.outbox.get(transfer.queue).map(Queue::damaged);
-            damaged.is_some_and(|damaged| transfer.positions.iter().any(|position| damaged.contains(*position)))
+        let is_held = |part: &Part| {
+            let has_any = |holds: fn(&Queue, u64) -> bool| self.outbox.has_any(std::slice::from_ref(part), holds);
+            !self.may_go(cx, part.queue.stream, || has_any(|queue, position| queue.damaged().contains(position)))
+                && has_any(Queue::owes)
         };
-        let held = self.transfers.iter().filter(|it| !self.may_go(cx, it.queue.stream, || heals(it)));
+        let held = self.transfers.iter().filter(|transfer| transfer.cargo.parts().iter().any(is_held));
         let held: Vec<_> = held.map(|transfer| transfer.id).collect();
         self.drop_transfers(|transfer| held.contains(&transfer.id));
         for at in 0..self.outbox.queues().len() {

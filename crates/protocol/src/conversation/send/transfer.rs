@@ -2,6 +2,7 @@
 
 mod plight;
 
+use super::cargo::Cargo;
 use super::credit::Credit;
 use super::keyings::Keyings;
 use super::planning::Plan;
@@ -31,8 +32,11 @@ enum Stage {
 
 /// The shares are only a cache: the store can always make the same ones again.
 enum Cache {
+    /// With the messages of those queues that have been read, and how many have not.
     Loading {
         ticket: u64,
+        messages: Vec<Message>,
+        queues_left: usize,
     },
     Splitting {
         ticket: u64,
@@ -69,8 +73,7 @@ impl LastSent {
 
 pub(super) struct Transfer {
     pub id: TransferId,
-    pub queue: QueueId,
-    pub positions: Vec<u64>,
+    pub cargo: Cargo,
     /// Who can open the parcels that it takes to a mailbox.
     pub addressees: Vec<crate::mailbox::Addressee>,
     /// How many its messages have had, with any patches of this transfer.
@@ -114,24 +117,23 @@ impl Transfer {
     /// The messages are all unkeyed, or all keyed under this ledger.
     pub fn start(
         cx: &mut Context,
-        queue: QueueId,
+        cargo: Cargo,
         (manifest, checked): (Manifest, Checked),
         (messages, spent): (Vec<Message>, Option<(Spend, Stock)>),
         turn: Time,
     ) -> Self {
-        let (positions, rescues) = (messages.iter().map(|message| message.position).collect(), messages[0].rescues);
-        let is_new = messages[0].keying.is_none();
+        let (rescues, is_new) = (messages[0].rescues, messages[0].keying.is_none());
         let (spend, stock) = spent.unzip();
         let cache = split(cx, (&manifest, checked.ledger()), messages, stock);
         Self {
             rescues: rescues.max(manifest.rescue),
-            ..Self::new(queue, positions, (manifest, spend), (checked, is_new), cache, turn)
+            ..Self::new(cargo, (manifest, spend), (checked, is_new), cache, turn)
         }
     }
 
     pub fn start_patch(
         cx: &mut Context,
-        queue: QueueId,
+        cargo: Cargo,
         (patch, Plan { train, checked, .. }): (&Patch, Plan),
         (message, keying): (&Message, &Keying),
         turn: Time,
@@ -139,7 +141,7 @@ impl Transfer {
         let cache =
             split_patch(cx, patch, (&train, checked.ledger()), (message.content.clone(), keying.key.clone(), None));
         let manifest = Manifest {
-            incarnation: queue.incarnation,
+            incarnation: cargo.first_queue().incarnation,
             sharing: cx.incarnation(),
             rescue: message.rescues.saturating_add(1),
             patches: Some(patch.base()),
@@ -149,13 +151,12 @@ impl Transfer {
         };
         Self {
             patch: Some(patch.clone().into()),
-            ..Self::new(queue, vec![message.position], (manifest, None), (checked, true), cache, turn)
+            ..Self::new(cargo, (manifest, None), (checked, true), cache, turn)
         }
     }
 
     fn new(
-        queue: QueueId,
-        positions: Vec<u64>,
+        cargo: Cargo,
         (manifest, spend): (Manifest, Option<Spend>),
         (checked, is_new): (Checked, bool),
         cache: Cache,
@@ -170,8 +171,7 @@ impl Transfer {
             .collect();
         Self {
             id: TransferId::of(&encoded_manifest),
-            queue,
-            positions,
+            cargo,
             rescues: manifest.rescue,
             patch: None,
             manifest,
@@ -195,16 +195,12 @@ impl Transfer {
     }
 
     pub fn priority(&self) -> Priority {
-        self.queue.stream.priority()
+        self.cargo.first_queue().stream.priority()
     }
 
     pub fn message_ids(&self, from: splitmesh_roster::OfficeId) -> impl Iterator<Item = MessageId> {
-        self.manifest.seqs.iter().map(move |&seq| MessageId {
-            from,
-            to: self.queue.peer,
-            incarnation: self.queue.incarnation,
-            seq,
-        })
+        let QueueId { peer: to, incarnation, .. } = self.cargo.first_queue();
+        self.manifest.seqs.iter().map(move |&seq| MessageId { from, to, incarnation, seq })
     }
 
     pub fn permit(&self) -> Option<&Permit> {
@@ -298,17 +294,28 @@ impl Transfer {
     }
 
     pub fn reload(&mut self, cx: &mut Context) {
-        let (ticket, positions) = (cx.ticket(), self.positions.iter().copied().collect());
-        self.cache = Cache::Loading { ticket };
-        cx.emit(Event::Task(Task::Load(Load { ticket, queue: self.queue, positions, bytes: usize::MAX })));
+        let ticket = cx.ticket();
+        self.cache = Cache::Loading { ticket, messages: Vec::new(), queues_left: self.cargo.parts().len() };
+        for part in self.cargo.parts() {
+            let positions = part.positions.iter().copied().collect();
+            cx.emit(Event::Task(Task::Load(Load { ticket, queue: part.queue, positions, bytes: usize::MAX })));
+        }
     }
 
     pub fn awaits(&self, awaited: u64) -> bool {
-        matches!(self.cache, Cache::Loading { ticket } | Cache::Splitting { ticket } if ticket == awaited)
+        matches!(self.cache, Cache::Loading { ticket, .. } | Cache::Splitting { ticket } if ticket == awaited)
     }
 
-    /// Returns whether they are still the messages that it was made of.
-    pub fn on_reloaded(&mut self, cx: &mut Context, messages: Vec<Message>) -> bool {
+    /// For the messages of one queue. Returns false if they are no longer those that it was made of.
+    pub fn on_reloaded(&mut self, cx: &mut Context, loaded: Vec<Message>) -> bool {
+        let Cache::Loading { messages, queues_left, .. } = &mut self.cache else { return false };
+        messages.extend(loaded);
+        *queues_left -= 1;
+        if *queues_left > 0 {
+            return true;
+        }
+        let mut messages = std::mem::take(messages);
+        messages.sort_by_key(|message| message.seq);
         // A rescue's key may have the same shape, and must never serve under this ledger.
         let of = self.patch.as_ref().map_or(&self.manifest, |patch| &patch.of);
         let is_own = |keying: &&Keying| {
@@ -412,7 +419,7 @@ impl Transfer {
             let stocked = spend.filter(|_| !self.waves[0].is_repair()).map_or(0, |spend| spend.stocked(next.1, 0));
             let data = &self.share(next)?[stocked..];
             let progress = Progress { token, offset: self.credit.offset_after(data.len()) };
-            let head = ShareHead::new(&clearance, (stripe as u16, spend), self.queue.peer, progress);
+            let head = ShareHead::new(&clearance, (stripe as u16, spend), self.cargo.first_queue().peer, progress);
             let frame = if let Cache::Whole(shares) = &self.cache {
                 let (whole, manifest) = (self.manifest.train.columns(stripe), self.encoded_manifest.clone());
                 let (shares, index, columns) = (shares.clone(), next.1, whole.start + stocked..whole.end);

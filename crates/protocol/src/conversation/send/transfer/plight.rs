@@ -41,7 +41,7 @@ impl Transfer {
 
     /// Zero if it takes none. A train or a small message is sent again within about a second.
     fn largest_patch(&self, tuning: &OfficeTuning) -> usize {
-        let is_worth_it = self.positions.len() == 1 && self.payload_bytes() > tuning.small_message;
+        let is_worth_it = self.manifest.seqs.len() == 1 && self.payload_bytes() > tuning.small_message;
         let may_have_one = !self.is_patch() && self.rescues - self.manifest.rescue < MOST_PATCHES;
         if is_worth_it && may_have_one { self.payload_bytes().min(MAX_BODY) } else { 0 }
     }

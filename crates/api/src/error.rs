@@ -87,7 +87,7 @@ impl Error {
             Failure::Refused(Refusal::TooManyChannels(to, _)) => Self::new(
                 Code::OutboxFull,
                 format!(
-                    "{MAX_CHANNELS} channels of that priority have uncollected mail for {}: use one of those, or wait",
+                    "too many channels of that priority have uncollected mail for {}, of {MAX_CHANNELS} in all and seven eighths of that for one token: use one of those or the default channel, or have that office collect its mail",
                     office.office_name(to)
                 ),
             ),

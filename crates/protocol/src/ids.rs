@@ -118,9 +118,14 @@ impl Stream {
         (2..Self::PARCEL_LINES).contains(&self.parcel_line())
     }
 
-    /// The others are four at most, so an offer has room for them beside the most channels.
-    pub(crate) fn counts_as_channel(self) -> bool {
-        !self.is_of_parcels() || self.is_of_one_senders_parcels()
+    /// Ordinary letters go by it.
+    pub(crate) fn is_default_channel(self) -> bool {
+        self.0 >> 2 == 0
+    }
+
+    /// The other streams are few, so no limit applies to them and every offer has room for them.
+    pub(crate) fn is_named_channel(self) -> bool {
+        !self.is_default_channel() && !self.is_of_parcels()
     }
 
     /// For a stream of parcels.

@@ -1,25 +1,23 @@
-"""Uncollected mail lies in 101 channels, so the sender forgets one. The recipient then loses its disk.
+"""Uncollected mail lies in one more than the most channels, so the sender forgets one. The recipient then loses its disk.
 
---control: it lies in 100 channels.
+--control: it lies in the most channels.
 """
 
-import os
-
 from rig.network import Network
-from rig.verdict import CONTROL, need, run, until, within
+from rig.strain import MOST_CHANNELS, fill_channels
+from rig.verdict import CONTROL, run, until, within
 
 
 def test():
     net = Network(offices=2)
     a, b = net.offices
-    ids = []
-    for number in range(100 if CONTROL else 101):
-        if id := a.try_send(b, os.urandom(100), f"&channel=c{number}"):
-            a.await_state(id, "delivered")
-            ids.append(id)
-    need(len(ids) >= 100, "too little was accepted")
+    ids = fill_channels(a, b)
+    until(lambda: a.fates(ids) == {("delivered", None): len(ids)}, 90, "the notes did not arrive")
+    if not CONTROL and (id := a.try_send(b, b"x", "&channel=one-more")):
+        a.await_state(id, "delivered")
+        ids.append(id)
     b.wipe()
-    until(lambda: len(b.inbox()) >= 100, 90, "the spares were not sent again")
+    until(lambda: len(b.inbox()) >= MOST_CHANNELS, 90, "the spares were not sent again")
 
     def unreported():
         return [id for id in set(ids) - {it["id"] for it in b.inbox()} if a.fate(id)[1] != "lost_by_recipient"]

@@ -5,6 +5,7 @@ one.
 import time
 
 from rig.network import Network
+from rig.strain import fill_channels, free_channels
 from rig.uptime import ahead
 from rig.verdict import CONTROL, need, run, until
 
@@ -17,8 +18,7 @@ def test():
     sender.stop()
     full.stop()
     sender.start(**ahead(flag, 20 if CONTROL else 26))
-    for number in range(100):  # the outbox now holds all that it may for `full`
-        sender.send(full, b"x", f"&priority=bulk&channel=c{number}")
+    filler = fill_channels(sender, full, "bulk")
 
     def post():
         return sender.json(
@@ -53,8 +53,7 @@ def test():
     full.start()
     need((probe() == probed) == CONTROL, "the sender's clock did not move as meant")
     collect(slow)
-    need(len(full.take(100, 90)) == 100, "the backlog did not arrive")
-    until(lambda: len(sender.get(f"/v1/messages?state=collected&to={full.name}")["messages"]) == 100, 90, "no room")
+    free_channels(sender, full, filler)
     again = post()  # seconds after the last recipient collected it
     until(lambda: news(full), 30, "the left-out office did not get it")
     time.sleep(2)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from rig.disks import faulty
 from rig.network import Network
+from rig.strain import fill_channels
 from rig.verdict import CONTROL, need, run, say
 
 
@@ -21,7 +22,7 @@ def test():
     a.start(**faulty(a.data, only="write", kind="enospc", **{"while": quota}))
     a.ready()
     if not CONTROL:
-        a.batch(c.name, [({"Channel": f"c{number}"}, b"x") for number in range(100)])
+        fill_channels(a, c)
     request = "POST", "/v1/bulletins?channel=news", b"Evacuate.", {"Idempotency-Key": "k"}
     first = a.json(*request[:3], headers=request[3])
     need(bool(first.get("left_out")) != CONTROL, "the wrong offices are left out")

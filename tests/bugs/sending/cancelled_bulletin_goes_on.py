@@ -3,6 +3,7 @@
 import time
 
 from rig.network import Network
+from rig.strain import fill_channels, free_channels
 from rig.verdict import CONTROL, need, run, until
 
 
@@ -13,8 +14,7 @@ def test():
     away.stop()
     if CONTROL:
         near.stop()  # so that one copy is still pending at the cancel
-    for number in range(100):  # the outbox now holds all that it may for `away`
-        sender.send(away, b"x", f"&priority=bulk&channel=c{number}")
+    filler = fill_channels(sender, away, "bulk")
 
     def post():
         return sender.call(
@@ -32,8 +32,7 @@ def test():
     print("cancel:", status, answer)
     need(status == 200, "the cancel was refused")
     away.start()
-    need(len(away.take(100, 90)) == 100, "the backlog did not arrive")
-    until(lambda: len(sender.get("/v1/messages?state=collected&to=" + away.name)["messages"]) == 100, 90, "no receipts")
+    free_channels(sender, away, filler)
     print("repeat:", *post())  # the sending program's retry for `left_out`, as docs/api.md has it
     time.sleep(5)
     if got := away.get("/v1/inbox?channel=news")["messages"]:

@@ -8,6 +8,7 @@ import itertools
 
 from rig.disks import compiled
 from rig.network import Network
+from rig.strain import fill_channels, free_channels
 from rig.verdict import CONTROL, need, run, until
 
 # Once the file ARMED exists, the process ends after SYNCS more syncs.
@@ -31,13 +32,11 @@ def test():
     (a, b, c), armed, library = net.offices, net.home / "armed", compiled(CRASH)
     c.greet(a)
     b.stop()
-    ids = a.batch(c.name, [({"Channel": f"c{number}"}, b"x") for number in range(100)])
+    ids = fill_channels(a, c)
     request = "POST", "/v1/bulletins?channel=news", b"Evacuate.", {"Idempotency-Key": "k"}
     first = a.json(*request[:3], headers=request[3])
     need(first["left_out"] == [c.name], "nobody is left out")
-    until(lambda: len(c.inbox()) == 100, 60, "no filler")
-    c.drain()
-    until(lambda: a.fates(ids) == {("collected", None): 100}, 60, "the filler stays")
+    free_channels(a, c, ids)
     c.stop()
     for syncs in itertools.count(1):
         a.stop()

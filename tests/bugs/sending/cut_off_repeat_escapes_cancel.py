@@ -11,6 +11,7 @@ import time
 from rig.disks import fit_switches, switch
 from rig.network import Network
 from rig.program import spawn
+from rig.strain import fill_channels, free_channels
 from rig.verdict import CONTROL, need, run, until, within
 
 
@@ -22,13 +23,11 @@ def test():
     c.greet(a)
     b.stop()
     path.write_text("Evacuate.")
-    ids = a.batch(c.name, [({"Channel": f"c{number}"}, b"x") for number in range(100)])
+    ids = fill_channels(a, c)
     send = ["send", "--to-all", "--key", "k", "--channel", "news", path]
     first = a.cli(*send, show=True)
     need(first.returncode == 4, "nobody is left out")
-    until(lambda: len(c.inbox()) == 100, 60, "no filler")
-    c.drain()
-    until(lambda: a.fates(ids) == {("collected", None): 100}, 60, "the filler stays")
+    free_channels(a, c, ids)
     c.stop()
     time.sleep(5)
 

@@ -1,13 +1,18 @@
 //! Channels and priorities.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Mail, Sim, uniform_workload};
+use splitmesh_lab::sim::{Mail, Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::Action;
 use splitmesh_lab::workload::Priority;
 use splitmesh_protocol::Stream;
+use splitmesh_protocol::store::{MAX_CHANNELS, Progress};
+use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 fn send_with(sim: &mut Sim, priority: Priority, bytes: usize) -> usize {
     sim.send_as(SENDER, RECIPIENT, bytes, Mail { priority, ..Mail::default() })
@@ -79,4 +84,173 @@ fn an_offer_names_no_channel_and_a_new_store_numbers_them_afresh() {
     let guess = Stream::by_name(&Envelope { channel: Some("channel-0".into()), ..Envelope::default() });
     let streams = streams.lock().unwrap();
     assert!(!streams.contains(&guess) && streams.len() == 2, "{streams:x?}");
+}
+
+/// The notes go round that many channels.
+fn send_batch(sim: &mut Sim, (notes, bytes): (usize, usize), channels: usize) -> Vec<usize> {
+    let mail = |nth| Mail { channel: Some(nth % channels), ..Mail::default() };
+    (0..notes).map(|nth| sim.send_as(SENDER, RECIPIENT, bytes, mail(nth))).collect()
+}
+
+/// Counts the frames of shares that arrive from now on.
+fn count_shares(sim: &mut Sim) -> impl Fn() -> usize + use<> {
+    let count = Arc::new(AtomicUsize::new(0));
+    let seen = count.clone();
+    sim.set_filter(Some(Box::new(move |_, frame| {
+        let is_share = matches!(frame, Frame::Deliver { body, .. } if matches!(Body::parse(body), Ok(Body::Shares(_))));
+        seen.fetch_add(is_share.into(), Relaxed);
+        true
+    })));
+    move || count.load(Relaxed)
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    AtOnce,
+    SlowDisks,
+    FromDisk,
+    AfterTheRecipientsLoss,
+}
+
+/// The virtual time and the frames of shares that a batch takes.
+fn cost_of_batch(mbit_s: f64, way: Way, batch: (usize, usize), channels: usize) -> (Duration, usize) {
+    let mut sim = on_links_of(mbit_s);
+    introduce(&mut sim);
+    sim.run_for(seconds(10));
+    match way {
+        Way::AtOnce => {}
+        Way::SlowDisks => [SENDER, RECIPIENT].into_iter().for_each(|at| sim.set_faults(at, |it| it.slowness = ms(100))),
+        Way::FromDisk => act(&mut sim, [Action::Cut(office(SENDER))]),
+        Way::AfterTheRecipientsLoss => sim.set_faults(RECIPIENT, |it| it.reader = Reader::Peeks),
+    }
+    if let Way::FromDisk = way {
+        sim.run_for(minutes(1));
+    }
+    send_batch(&mut sim, batch, channels);
+    match way {
+        Way::AtOnce | Way::SlowDisks => {}
+        Way::FromDisk => {
+            sim.run_for(seconds(1));
+            restart(&mut sim, SENDER);
+            act(&mut sim, [Action::Heal(office(SENDER))]);
+        }
+        Way::AfterTheRecipientsLoss => {
+            sim.run_for(minutes(1));
+            act(&mut sim, [Action::Wipe { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
+            sim.set_faults(RECIPIENT, |it| it.reader = Reader::Collects);
+        }
+    }
+    let (shares, began, read) = (count_shares(&mut sim), sim.now(), sim.readings().len());
+    assert!(sim.run_until(minutes(20), |sim| sim.readings().len() == read + batch.0));
+    let cost = (sim.now() - began, shares());
+    assert!(sim.settle(minutes(1)));
+    assert_no_breach(&mut sim);
+    cost
+}
+
+#[test]
+fn a_batch_on_many_channels_takes_at_most_twice_the_time_and_frames_that_it_does_on_one() {
+    let notes = (80, 200);
+    let cases = [
+        (1000.0, Way::AtOnce, notes),
+        (0.384, Way::AtOnce, notes),
+        (1000.0, Way::SlowDisks, notes),
+        (8.0, Way::FromDisk, notes),
+        (8.0, Way::AfterTheRecipientsLoss, notes),
+        (8.0, Way::AtOnce, (400, 200)),
+        (1000.0, Way::SlowDisks, (80, 100_000)),
+    ];
+    let is_dear = |&(mbit_s, way, batch): &(f64, Way, (usize, usize))| {
+        let [one, many] = [1, 80].map(|channels| cost_of_batch(mbit_s, way, batch, channels));
+        println!("{mbit_s} Mbit/s, {way:?}, {batch:?}: {one:?} on one channel, {many:?} on 80");
+        many.0 > one.0 * 2 || many.1 > one.1 * 2
+    };
+    assert_eq!(cases.iter().filter(|case| is_dear(case)).count(), 0);
+}
+
+#[test]
+fn a_note_does_not_wait_for_a_train_of_another_channels_backlog() {
+    let mut sim = on_links_of(1.0);
+    introduce(&mut sim);
+    send_many(&mut sim, 500, 200);
+    sim.run_for(seconds(3));
+    let row = sim.send_as(SENDER, RECIPIENT, 200, Mail { channel: Some(0), ..Mail::default() });
+    assert_read_within(&mut sim, row, seconds(2));
+    assert_all_delivered(&mut sim, minutes(2));
+}
+
+#[test]
+fn a_cancel_stops_no_other_channel_of_its_train() {
+    let mut sim = small_network(2);
+    introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    let rows = send_batch(&mut sim, (30, 200), 10);
+    sim.run_for(seconds(2));
+    sim.cancel(rows[13]);
+    sim.run_for(seconds(1));
+    restart(&mut sim, SENDER);
+    sim.set_filter(None);
+    assert!(sim.settle(minutes(2)));
+    let missing = rows.iter().filter(|row| sim.progress(**row) != Some(Progress::Collected));
+    assert_eq!(Vec::from_iter(missing), [&rows[13]]);
+    assert_no_breach_of_small_policy(&mut sim);
+}
+
+#[test]
+fn uncollected_mail_on_the_most_channels_stops_no_ordinary_letter_and_outlives_each_offices_loss() {
+    let mut sim = small_network(2);
+    sim.set_faults(RECIPIENT, |it| it.reader = Reader::Peeks);
+    let replies = send_batch(&mut sim, (MAX_CHANNELS, 10), MAX_CHANNELS);
+    assert!(sim.run_until(seconds(5), |sim| sim.readings().len() == replies.len()));
+    let letter_goes = |sim: &mut Sim| {
+        let letter = sim.send(SENDER, RECIPIENT, 10);
+        assert_read_within(sim, letter, seconds(5));
+        sim.run_for(minutes(1));
+    };
+    letter_goes(&mut sim);
+
+    let shares = count_shares(&mut sim);
+    for which in [RECIPIENT, SENDER] {
+        restart(&mut sim, which);
+        letter_goes(&mut sim);
+    }
+    assert!(shares() <= 4 * 6, "{} frames of shares, for two letters", shares());
+
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
+    sim.set_faults(RECIPIENT, |it| it.reader = Reader::Collects);
+    assert!(sim.settle(minutes(15)));
+    assert!(replies.iter().all(|row| sim.progress(*row) == Some(Progress::Collected)));
+    assert_no_breach_of_small_policy(&mut sim);
+}
+
+#[test]
+fn more_busy_channels_than_an_offer_can_list_all_have_their_turn() {
+    let (mut sim, channels) = (small_network(2), 400);
+    introduce(&mut sim);
+    let mut rows = Vec::new();
+    for _ in 0..10 {
+        rows.extend(send_batch(&mut sim, (channels, 10), channels));
+        sim.run_for(ms(50));
+    }
+    let letter = sim.send(SENDER, RECIPIENT, 10);
+    assert!(sim.settle(minutes(1)));
+    let read = rows_read(&sim);
+    assert_eq!(read.len(), rows.len() + 2);
+    assert!(rows[..channels].iter().all(|row| read[..rows.len() / 2].contains(row)), "the oldest mail goes first");
+    assert!(sim.wait_of(letter) < Some(seconds(1)));
+    assert_no_breach_of_small_policy(&mut sim);
+}
+
+#[test]
+fn a_table_of_cursors_that_uncollected_mail_has_filled_stops_no_ordinary_letter() {
+    let mut sim = small_network(2);
+    sim.configure(RECIPIENT, |config| Arc::make_mut(&mut config.tuning).office.most_cursors = 24);
+    restart(&mut sim, RECIPIENT);
+    sim.set_faults(RECIPIENT, |it| it.reader = Reader::Peeks);
+    send_batch(&mut sim, (30, 10), 30);
+    sim.run_for(minutes(1));
+    let waiting = sim.send_as(SENDER, RECIPIENT, 10, Mail { channel: Some(30), ..Mail::default() });
+    let letter = sim.send(SENDER, RECIPIENT, 10);
+    assert_read_within(&mut sim, letter, seconds(2));
+    assert_eq!(sim.wait_of(waiting), None);
 }

@@ -4,6 +4,7 @@ use crate::harness::{Client, Network, Office, SAFE_FLEET, eventually, noise, tex
 use serde_json::Value;
 use splitmesh_api::{Right, Scope};
 use splitmesh_node::settings::OfficeSettings;
+use splitmesh_protocol::store::MAX_CHANNELS;
 
 const MIB: usize = 1 << 20;
 
@@ -142,22 +143,41 @@ fn one_token_cannot_fill_a_recipients_part_of_the_outbox() {
 }
 
 #[test]
+fn one_tokens_channels_shut_out_neither_another_token_nor_the_default_channel() {
+    let office = Network::start(0).office(0);
+    let [greedy, modest] = ["greedy", "modest"].map(|name| office.scoped(name, &[Right::Send], &[]));
+    let batch_on = |channels: std::ops::Range<usize>| {
+        let heads = Vec::from_iter(channels.map(|channel| format!("To: office-1\r\nChannel: c{channel}\r\n")));
+        crate::harness::multipart(heads.iter().map(|head| (&**head, Vec::new())))
+    };
+    let most = MAX_CHANNELS - MAX_CHANNELS / 8;
+    greedy.batch("", &batch_on(0..most)).json(202);
+    greedy.batch("", &batch_on(most..most + 1)).error(507, "outbox_full");
+    modest.batch("", &batch_on(most..MAX_CHANNELS)).json(202);
+    modest.batch("", &batch_on(MAX_CHANNELS..MAX_CHANNELS + 1)).error(507, "outbox_full");
+    greedy.batch("", &batch_on(0..1)).json(202);
+    greedy.post("/v1/messages?to=office-1", &[], b"").json(202);
+}
+
+#[test]
 fn a_channel_of_spares_gives_way_to_a_new_one_and_a_channel_of_undelivered_mail_does_not() {
     let network = Network::start(SAFE_FLEET);
     let (office, _recipient) = (giving_way(&network, Default::default()), network.office(1));
     let send = |to: &str, channel| office.post(&format!("/v1/messages?to={to}&channel=c{channel}"), &[], b"");
     let fill = |to: &str| {
-        let parts =
-            (0..100).chain(1..100).map(|channel| format!("To: {to}\r\nChannel: c{channel}\r\n")).collect::<Vec<_>>();
+        let parts = (0..MAX_CHANNELS)
+            .chain(1..MAX_CHANNELS)
+            .map(|channel| format!("To: {to}\r\nChannel: c{channel}\r\n"))
+            .collect::<Vec<_>>();
         let batch = crate::harness::multipart(parts.iter().map(|head| (&**head, Vec::new())));
         crate::harness::ids(office.batch("", &batch).json(202)["messages"].as_array().unwrap())
     };
     fill("office-2");
-    send("office-2", 100).error(507, "outbox_full");
+    send("office-2", MAX_CHANNELS).error(507, "outbox_full");
 
     let spares = fill("office-1");
     spares.iter().for_each(|id| drop(office.await_state(id, "delivered")));
-    send("office-1", 100).json(202);
+    send("office-1", MAX_CHANNELS).json(202);
     let forgotten = office.message(&spares[0]);
     assert!(forgotten["state"] == "delivered" && forgotten["reason"] == "unconfirmed", "{forgotten}");
     assert_eq!(status(&office)["store"]["outbox_messages"], 2 * spares.len(), "the smallest channel has gone");

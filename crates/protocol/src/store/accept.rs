@@ -9,6 +9,9 @@ use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Priority};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// So many streams' next positions are remembered though their mail has settled.
+const STREAMS_NUMBERED: usize = 100;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Spares {
     Stay,
@@ -190,8 +193,8 @@ impl Demand {
                 refuse_also(&mut refusal, to, Refusal::RecipientFull);
                 continue;
             }
-            let idle =
-                channels_to_forget(backlog, &streams).filter(|idle| idle.is_empty() || spares == Spares::GiveWay);
+            let idle = channels_to_forget(backlog, account, &streams)
+                .filter(|idle| idle.is_empty() || spares == Spares::GiveWay);
             let Some(idle) = idle else {
                 refuse_also(&mut refusal, to, Refusal::TooManyChannels);
                 continue;
@@ -218,20 +221,31 @@ fn refuse_also(refusal: &mut Option<Refusal>, to: OfficeId, as_first: fn(OfficeI
 }
 
 /// Those with nothing but spares that must go for `wanted` to fit, the smallest first. `None` if there are too few.
-fn channels_to_forget(backlog: &Backlog, wanted: &BTreeSet<Stream>) -> Option<Vec<Stream>> {
-    let mut to_forget = Vec::new();
-    if wanted.iter().all(|stream| backlog.has_stream(*stream)) {
+/// A scoped token leaves an eighth of the channels to the others.
+fn channels_to_forget(backlog: &Backlog, account: Account, wanted: &BTreeSet<Stream>) -> Option<Vec<Stream>> {
+    const MOST_OF_A_TOKEN: usize = MAX_CHANNELS - MAX_CHANNELS / 8;
+    let (mut to_forget, new) = (Vec::new(), || wanted.iter().copied().filter(|it| !backlog.has_stream(*it)));
+    if backlog.queues.len() + wanted.len() <= MOST_OF_A_TOKEN {
         return Some(to_forget);
     }
-    let all: BTreeSet<Stream> = backlog.queues.keys().map(|(stream, _)| stream).chain(wanted).copied().collect();
     for priority in Priority::ALL {
-        let channels = || all.iter().copied().filter(|it| it.priority() == priority && it.counts_as_channel());
-        let Some(excess @ 1..) = channels().count().checked_sub(MAX_CHANNELS) else { continue };
+        let counts = |stream: &Stream| stream.priority() == priority && stream.is_named_channel();
+        let Some(added @ 1..) = Some(new().filter(counts).count()) else { continue };
+        let own = backlog.tokens_channels.range((account, Stream(0))..=(account, Stream(u64::MAX)));
+        let own = Vec::from_iter(own.map(|((_, stream), _)| *stream).filter(counts));
+        let mut all = Vec::from_iter(backlog.queues.keys().map(|(stream, _)| *stream).filter(counts));
+        all.dedup();
+        let own_limit = if account == Account::OFFICE { MAX_CHANNELS } else { MOST_OF_A_TOKEN };
+        let [of_own, of_all] =
+            [(&own, own_limit), (&all, MAX_CHANNELS)].map(|(it, most)| (it.len() + added).saturating_sub(most));
+        if of_own + of_all == 0 {
+            continue;
+        }
         let is_idle =
             |stream: &Stream| !wanted.contains(stream) && backlog.queues_of(*stream).all(|it| it.1.others == 0);
-        let mut idle: Vec<_> = channels().filter(is_idle).collect();
+        let mut idle = Vec::from_iter(if of_own > 0 { own } else { all }.into_iter().filter(is_idle));
         idle.sort_by_cached_key(|stream| backlog.queues_of(*stream).map(|(_, tally)| tally.spares).sum::<u64>());
-        to_forget.extend(idle.get(..excess)?);
+        to_forget.extend(idle.get(..of_own.max(of_all))?);
     }
     Some(to_forget)
 }
@@ -258,7 +272,9 @@ fn take_numbers(backlog: &mut Backlog, living: Incarnation, stream: Stream) -> (
         numbering = Numbering { incarnation: Some(living), ..Numbering::default() };
     }
     let (seq, positions) = (numbering.next_seq, &mut numbering.next_positions);
-    if positions.len() > MAX_CHANNELS && !positions.contains_key(&stream) {
+    // With many in use, as many again may gather, so that each new channel does not go through them all.
+    let most = STREAMS_NUMBERED + 2 * backlog.queues.len().saturating_sub(STREAMS_NUMBERED);
+    if positions.len() > most && !positions.contains_key(&stream) {
         positions.retain(|stream, _| backlog.has_stream(*stream));
         numbering.last_digests.retain(|stream, _| backlog.has_stream(*stream));
     }

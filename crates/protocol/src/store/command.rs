@@ -11,8 +11,8 @@ use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Key, Priority};
 
-/// For one recipient and priority, with unsettled mail at once.
-pub const MAX_CHANNELS: usize = 100;
+/// Named ones with unsettled mail, for one recipient and priority. Normal and bulk mail's fit its table of cursors together.
+pub const MAX_CHANNELS: usize = 2000;
 
 /// It is serialized without its content, and by position. No member replays another version's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,8 +2,8 @@
 
 use super::accept::admit;
 use super::{
-    Account, Backlog, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Labels, MAX_CHANNELS,
-    Outgoing, Progress, Tables, charge_for, inbox_disk_for, outbox,
+    Account, Backlog, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Labels, Outgoing,
+    Progress, Tables, charge_for, inbox_disk_for, outbox,
 };
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_roster::OfficeId;
@@ -218,11 +218,10 @@ fn may_use(backlog: &Backlog, sender: OfficeId, own: Stream) -> bool {
     if backlog.has_stream(own) {
         return true;
     }
-    let is_rival = |stream: &Stream| stream.priority() == own.priority() && stream.counts_as_channel();
+    let is_rival = |stream: &Stream| stream.priority() == own.priority() && stream.is_of_one_senders_parcels();
     let rivals: BTreeSet<Stream> = backlog.queues.keys().map(|(stream, _)| *stream).filter(is_rival).collect();
     !backlog.common_parcels.contains_key(&(sender, Stream::of_parcels(own.priority())))
-        && rivals.len() < MAX_CHANNELS
-        && rivals.iter().filter(|it| it.is_of_parcels() && it.is_side_line() == own.is_side_line()).count()
+        && rivals.iter().filter(|it| it.is_side_line() == own.is_side_line()).count()
             < if own.is_side_line() { MAX_SIDE_LINES } else { MAX_SENDERS_STREAMS }
 }
 

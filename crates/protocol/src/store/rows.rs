@@ -449,6 +449,8 @@ pub struct Backlog {
     pub numbering: Numbering,
     /// The queues that have unsettled messages.
     pub(super) queues: BTreeMap<(Stream, Incarnation), QueueTally>,
+    /// How many of those each scoped token has in each named channel.
+    pub(super) tokens_channels: BTreeMap<(Account, Stream), u64>,
     /// The disk that the parcels take which this office holds as a mailbox, by sender and whether they are urgent.
     pub(super) parcels: BTreeMap<(OfficeId, bool), u64>,
     /// How many of them are in a common stream, by sender.
@@ -505,6 +507,11 @@ impl Backlog {
         *count = change(*count, 1);
         if *tally == QueueTally::default() {
             self.queues.remove(&key);
+        }
+        if message.charge.account != Account::OFFICE && message.stream.is_named_channel() {
+            let key = (message.charge.account, message.stream);
+            let count = change(self.tokens_channels.remove(&key).unwrap_or(0), 1);
+            self.tokens_channels.extend((count > 0).then_some((key, count)));
         }
     }
 

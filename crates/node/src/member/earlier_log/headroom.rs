@@ -5,9 +5,12 @@
 use super::{Action, Command, Handling, Operation};
 use splitmesh_placement::{BLOCK, Written};
 use splitmesh_protocol::Stream;
-use splitmesh_protocol::store::{Draft, Limits, MAX_CHANNELS};
+use splitmesh_protocol::store::{Draft, Limits};
 use splitmesh_store::group_log::Fullness;
 use std::collections::BTreeSet;
+
+/// For one recipient and priority, up to version 0.7.
+const EARLIER_MOST_CHANNELS: u128 = 100;
 
 pub struct Headroom {
     /// These three are at least what the outbox has. No figure from a log can overflow them.
@@ -65,6 +68,6 @@ impl Headroom {
         let most_messages = strictest(limits.messages, limits.messages_per_recipient);
         self.messages + u128::from(rest.0) * drafts.len() as u128 <= most_messages.into()
             && self.bytes + u128::from(rest.1) <= most_bytes.into()
-            && self.earlier_queues + self.new_streams.len() as u128 <= MAX_CHANNELS as u128
+            && self.earlier_queues + self.new_streams.len() as u128 <= EARLIER_MOST_CHANNELS
     }
 }

@@ -95,7 +95,10 @@ impl Sender {
     /// Loads those that have nothing in memory, once for each train, and as far as memory is free.
     pub(super) fn load_company(&mut self, cx: &mut Context, riders: &[usize]) {
         let is_on_disk = |at: &usize| self.outbox.queues()[*at].ready.is_empty();
-        if !riders[1..].iter().any(is_on_disk) || !self.keyings.allow_loading(cx.durable) || !self.departures.call_company() {
+        if !riders[1..].iter().any(is_on_disk)
+            || !self.keyings.allow_loading(cx.durable)
+            || !self.departures.call_company()
+        {
             return;
         }
         let rate = self.assumed_kbit_s(cx);

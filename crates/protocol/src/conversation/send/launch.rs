@@ -3,6 +3,7 @@
 use super::boarding::{board, largest_to_join};
 use super::cargo::{Cargo, Part};
 use super::mailbox::addressee_beyond;
+use super::outbox::Place;
 use super::planning::{Plan, stored_plan, train_limit};
 use super::queue::{Queue, memory_for};
 use super::stock::OwnStock;
@@ -36,6 +37,7 @@ impl Sender {
         self.drop_transfers(|it| !path.links.allows(cx, it.manifest.train.shape().kind()));
         self.withdraw_lost_spares(cx);
         self.count_first_notes(cx);
+        self.outbox.assign_places(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         let rescue_at = if may_launch { self.rescue(cx, path) } else { Time::MAX };
@@ -152,8 +154,8 @@ impl Sender {
         let may_go = |at: &usize| {
             let queue = &queues[*at];
             // An offer may have had no room for a queue that has ended.
-            let is_known =
-                self.recipient.has_said_what_it_holds() && (queue.is_told || queue.id.incarnation == cx.incarnation());
+            let is_known = self.recipient.has_said_what_it_holds()
+                && (queue.is_told || queue.id.incarnation == cx.incarnation() && queue.place == Place::Held);
             // Until the recipient has said what it holds, only what it cannot have may go.
             let is_all_new = || {
                 queue.id.incarnation == cx.incarnation()
@@ -163,6 +165,7 @@ impl Sender {
             };
             queue.id.stream.priority() == priority
                 && queue.has_unsent()
+                && queue.place.may_send()
                 && !queue.is_paused(cx.now)
                 && self.may_go(cx, queue.id.stream, || queue.is_next_damaged())
                 && !(awaits_notes && queue.id.stream.is_of_parcels() && queue.id.stream != Stream::of_notes())
@@ -194,7 +197,8 @@ impl Sender {
             path.links.crowded_window == Some(0)
                 || it.last_sent.map_or(path.lag, |sent| overdue(sent).max(path.lag)) > cx.tuning.crowded_delay()
         };
-        let mut earlier = self.transfers.iter().filter(|it| it.permit().is_some() && !it.cargo.positions_in(queue.id).is_empty());
+        let mut earlier =
+            self.transfers.iter().filter(|it| it.permit().is_some() && !it.cargo.positions_in(queue.id).is_empty());
         is_short && queue.id.stream.priority() != Priority::Urgent && queue.is_next_unkeyed() && earlier.any(is_late)
     }
 
@@ -340,10 +344,11 @@ impl Sender {
         }
         let lead = &self.outbox.queues()[places[0]];
         let addressees = messages.iter().filter_map(|message| addressee_beyond(lead.id, message)).collect();
-        let mut transfer = match lead.patch_for(&messages[0]).zip(messages[0].keying.as_ref()).filter(|_| places.len() == 1) {
-            Some((patch, keying)) => Transfer::start_patch(cx, cargo, (patch, plan), (&messages[0], keying), turn),
-            None => self.transfer_of(cx, path, (cargo, new_keying), (messages, plan), turn),
-        };
+        let mut transfer =
+            match lead.patch_for(&messages[0]).zip(messages[0].keying.as_ref()).filter(|_| places.len() == 1) {
+                Some((patch, keying)) => Transfer::start_patch(cx, cargo, (patch, plan), (&messages[0], keying), turn),
+                None => self.transfer_of(cx, path, (cargo, new_keying), (messages, plan), turn),
+            };
         transfer.addressees = addressees;
         if path.is_stranger {
             cx.emit(Event::Speculated(bytes.min(self.window.left(transfer.priority(), cx.tuning))));

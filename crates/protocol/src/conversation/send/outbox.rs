@@ -2,6 +2,7 @@
 
 mod chain;
 mod listing;
+mod places;
 
 use super::cargo::Part;
 use super::queue::{Effect, Queue};
@@ -10,6 +11,7 @@ use crate::store::{Command, Contact, Content, Losses, Message, Outgoing, Reason,
 use crate::wire::{Ack, Greeting, Heard, OldestOwed, Page, QueueOffer, Settled, Words};
 use crate::{Incarnation, QueueId, Ranges, StoreId, Time};
 use listing::Audit;
+pub(super) use places::Place;
 use std::collections::BTreeMap;
 
 /// Streams that have lately had mail stay in the offer, so that their next message needs no new one.
@@ -32,6 +34,10 @@ pub(crate) struct Outbox {
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
     was_cut: bool,
+    /// More streams have work than an offer can list.
+    is_short_of_places: bool,
+    /// The last frame to list a stream that had waited for its place, until it is answered.
+    places_offered_in: Option<u64>,
     /// `None` between its rounds.
     audit: Option<Box<Audit>>,
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
@@ -120,7 +126,7 @@ impl Outbox {
     pub fn add(&mut self, now: Time, row: &Outgoing, content: Option<Content>) {
         self.next_seq = row.id.seq + 1;
         let at = self.index(row.queue()).unwrap_or_else(|| {
-            if self.queues.iter().filter(|queue| queue.is_empty()).count() >= IDLE_QUEUES_KEPT {
+            if self.queues.iter().filter(|queue| queue.is_empty()).nth(IDLE_QUEUES_KEPT - 1).is_some() {
                 self.queues.retain(|queue| !queue.is_empty());
             }
             let at = self.queues.partition_point(|queue| queue.id.stream <= row.stream);
@@ -243,8 +249,11 @@ impl Outbox {
             |queue: &Queue| queue.id.incarnation == living && cx.now < queue.keyed_at + cx.tuning.longest_quiet;
         self.queues.retain(|queue| !queue.is_empty() || is_in_use(queue));
 
+        self.assign_places(cx);
+        self.note_places_offered(count);
         let (offers, page) = self.list(cx, count, most_queues);
-        (self.is_outdated, self.was_cut) = (false, offers.iter().any(|offered| offered.is_cut));
+        self.is_outdated = false;
+        self.was_cut = self.is_short_of_places || offers.iter().any(|offered| offered.is_cut);
         (offers, page)
     }
 
@@ -301,6 +310,7 @@ impl Outbox {
     /// Returns whether it told anything new.
     pub fn on_ack(&mut self, cx: &mut Context, ack: &Ack) -> bool {
         let mut is_news = false;
+        self.note_places_answered(ack.answers);
         let place = |told: &crate::wire::QueueAck| {
             self.index(QueueId {
                 peer: cx.peer,

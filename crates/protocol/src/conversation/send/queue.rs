@@ -4,6 +4,7 @@ mod copies;
 mod impostors;
 mod rejections;
 
+use super::outbox::Place;
 use crate::Task;
 use crate::conversation::context::Context;
 use crate::conversation::context::Event;
@@ -73,6 +74,7 @@ pub(crate) struct Queue {
     pub is_asked: bool,
     /// Refusals from earlier rounds are of copies that have been replaced.
     pub sealed_since_round: u32,
+    pub place: Place,
     /// The last offer listed it.
     pub is_listed: bool,
     /// The recipient's living incarnation has said how it stands.
@@ -147,6 +149,7 @@ impl Queue {
             after: None,
             is_asked: false,
             sealed_since_round: 0,
+            place: Place::Held,
             is_listed: false,
             is_told: false,
             fresh_until_s: 0,
@@ -200,6 +203,11 @@ impl Queue {
 
     pub fn has_unsent(&self) -> bool {
         !self.ready.is_empty() || self.has_unloaded()
+    }
+
+    /// Or mail that has been withdrawn, of which the recipient has yet to hear.
+    pub fn has_mail_on_its_way(&self) -> bool {
+        self.first_owed() != self.next()
     }
 
     pub fn has_unloaded(&self) -> bool {

@@ -149,10 +149,7 @@ impl Transfer {
             train,
             waiver: None,
         };
-        Self {
-            patch: Some(patch.clone().into()),
-            ..Self::new(cargo, (manifest, None), (checked, true), cache, turn)
-        }
+        Self { patch: Some(patch.clone().into()), ..Self::new(cargo, (manifest, None), (checked, true), cache, turn) }
     }
 
     fn new(

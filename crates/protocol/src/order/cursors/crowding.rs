@@ -61,13 +61,15 @@ impl Cursors {
         Some(())
     }
 
-    /// Uncollected mail shuts out neither urgent mail nor parcels. Cursors that only wait for older mail to arrive have
-    /// room of their own, and cannot shut that out.
+    /// Uncollected mail shuts out neither urgent mail, the default channel nor parcels. Cursors that only wait for older
+    /// mail to arrive have room of their own, and cannot shut that out.
     fn has_room_for_cursor(&self, stream: Stream, most: usize) -> bool {
         let uncollected = self.each().filter(|(_, queue)| !queue.inbox.uncollected.is_empty()).count();
         // Every other stream can pass the oldest mail.
         let slack = most.max(Control::MAX_QUEUES);
-        let reserve = (most / 8 + Control::MAX_QUEUES) * usize::from(stream.priority() == Priority::Urgent);
+        let reserves =
+            2 * usize::from(stream.is_default_channel()) + usize::from(stream.priority() == Priority::Urgent);
+        let reserve = (most / 8 + Control::MAX_QUEUES) * reserves;
         match self.oldest_owed() {
             _ if stream.is_of_parcels() => self.queues.len() < most + 4 * slack,
             _ if uncollected >= most + reserve => false,

@@ -1,6 +1,6 @@
 //! Which queues an offer lists: those that need it to get on, and a page of the rest, which only await collection.
 
-use super::{IDLE_QUEUES_KEPT, Outbox};
+use super::{IDLE_QUEUES_KEPT, Outbox, Place};
 use crate::Incarnation;
 use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
@@ -40,7 +40,7 @@ impl Audit {
 }
 
 impl Outbox {
-    /// For the frame numbered `count`, which has room for about `most`. Every stream with work has a place besides.
+    /// For the frame numbered `count`, which has room for about `most`. Every stream that holds a place has one besides.
     pub(super) fn list(&mut self, cx: &Context, count: u64, most: usize) -> (Vec<QueueOffer>, Option<Page>) {
         let mut entries = self.needed_entries(cx.incarnation(), most);
         let page = self.add_page(&mut entries, count, most);
@@ -71,13 +71,15 @@ impl Outbox {
         let is_idle = |at: &usize| !entries[*at].is_needed && queues[*at].id.incarnation == living;
         let mut idle = Vec::from_iter((0..queues.len()).filter(is_idle));
         idle.sort_by_key(|at| Reverse(queues[*at].keyed_at));
-        idle.into_iter().take(IDLE_QUEUES_KEPT).for_each(|at| entries[at].is_needed = true);
+        let idle_kept = if self.is_short_of_places { 0 } else { IDLE_QUEUES_KEPT };
+        idle.into_iter().take(idle_kept).for_each(|at| entries[at].is_needed = true);
 
-        let needed = Vec::from_iter((0..queues.len()).filter(|at| entries[*at].is_needed));
-        let streams =
-            || needed.chunk_by(|a, b| queues[*a].id.stream == queues[*b].id.stream).take(Control::MAX_QUEUES - 1);
-        // One more than the streams, and one place is left for the page.
-        let mut spare = most.max(streams().count() + 1).min(Control::MAX_QUEUES - 1) - streams().count();
+        let has_place = |at: &usize| entries[*at].is_needed && queues[*at].place != Place::Awaited;
+        let needed = Vec::from_iter((0..queues.len()).filter(has_place));
+        // The page is left room for one queue, with the head of its stream.
+        let limit = Control::MAX_QUEUES - 1 - usize::from(self.is_short_of_places);
+        let streams = || needed.chunk_by(|a, b| queues[*a].id.stream == queues[*b].id.stream).take(limit);
+        let mut spare = most.max(streams().count() + 1).min(limit) - streams().count();
         for stream in streams() {
             let more = spare.min(stream.len() - 1);
             spare -= more;
@@ -94,15 +96,24 @@ impl Outbox {
         let audit = self.audit.get_or_insert_default();
         let Pager(from) = audit.pager;
         audit.goes_on = false;
-        let mut rest = Vec::from_iter(self.queues.iter().map(Queue::key).zip(entries).filter(|(key, _)| *key >= from));
-        rest.sort_unstable_by_key(|(key, _)| *key);
+        let queues = &self.queues;
+        let mut rest = Vec::from_iter(queues.iter().map(Queue::key).zip(0..).filter(|(key, _)| *key >= from));
+        rest.sort_unstable();
         let mut until = None;
-        for (key, entry) in rest {
-            if !entry.is_needed && room == 0 {
+        for (key, at) in rest {
+            // A stream with no place is listed from its first needed queue, which nothing may overtake.
+            let stream =
+                queues.partition_point(|it| it.id.stream < key.0)..queues.partition_point(|it| it.id.stream <= key.0);
+            let mut needed = stream.filter(|at| entries[*at].is_needed);
+            let head = needed.next().filter(|head| !entries[*head].is_listed);
+            let is_cut = needed.next().is_some();
+            let Some(left) = room.checked_sub(usize::from(!entries[at].is_needed) + usize::from(head.is_some())) else {
                 until = Some(key);
                 break;
-            }
-            room -= usize::from(!entry.is_needed);
+            };
+            room = left;
+            head.into_iter().for_each(|head| (entries[head].is_listed, entries[head].is_cut) = (true, is_cut));
+            let entry = &mut entries[at];
             (entry.is_listed, entry.is_audited) = (entry.is_listed || !entry.is_needed, true);
         }
         let (_, least_until) = audit.asked.get_or_insert((count, until));

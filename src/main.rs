@@ -36,7 +36,9 @@ use local::{demo, up};
 use mail::{folder, recv, send};
 use manage::{backup, member, page, repair, token};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use splitmesh_node::runtime::LargeBlocks;
 use std::process::ExitCode;
+use zeroizing_alloc::ZeroAlloc;
 
 #[derive(Parser)]
 #[command(version, about, max_term_width = 100, after_help = exit::HELP)]
@@ -152,7 +154,7 @@ impl Command {
 
 /// Mail, keys and shares pass through many buffers. A stolen memory image must not find them in those that were freed.
 #[global_allocator]
-static HEAP: zeroizing_alloc::ZeroAlloc<std::alloc::System> = zeroizing_alloc::ZeroAlloc(std::alloc::System);
+static HEAP: ZeroAlloc<LargeBlocks> = ZeroAlloc(LargeBlocks);
 
 fn main() -> ExitCode {
     forbid_core_dumps().and_then(|()| Cli::parse().command.run()).unwrap_or_else(|error| exit::report(&error))

@@ -211,19 +211,20 @@ async fn streamed(api: &Arc<Api>, message: Addressed, body: Body) -> Result<Admi
         first_piece = Some((piece, memory));
     }
     let mut staging = Staging::begin(api, len.map(|len| len as u32), std::slice::from_ref(&message.blank)).await?;
+    let (mut piece, mut memory) = match first_piece {
+        Some(piece) => piece,
+        None => staging.wait_for(body.next(&api.uploads, PIECE, 0)).await?,
+    };
     loop {
-        let (piece, memory) = match first_piece.take() {
-            Some(piece) => piece,
-            None => staging.wait_for(body.next(&api.uploads, PIECE, 0)).await?,
-        };
         let is_last = body.has_ended()?;
         fingerprint.update(&piece);
-        staging.append(compressed_if(message.compress, Content::of_bytes(piece)).await?, memory).await?;
+        let content = compressed_if(message.compress, Content::of_bytes(piece)).await?;
         if is_last {
-            return Ok(admit(api, vec![message.draft(fingerprint.finish())], Some(staging.staged()), ())
-                .await?
-                .remove(0));
+            staging.append(content, memory).await?;
+            let drafts = vec![message.draft(fingerprint.finish())];
+            return Ok(admit(api, drafts, Some(staging.staged()), ()).await?.remove(0));
         }
+        (piece, memory) = staging.append_beside(content, memory, body.next(&api.uploads, PIECE, 0)).await?;
     }
 }
 

@@ -8,6 +8,7 @@ use crate::members::peers;
 use crate::office::Staged;
 use crate::types::Code;
 use bytes::Bytes;
+use futures_util::future::{Either, select};
 use splitmesh_protocol::Time;
 use splitmesh_protocol::store::{Account, Amount, Command, Content, Draft, UploadId};
 use splitmesh_sharing::Salt;
@@ -191,6 +192,21 @@ impl Staging {
         let len = piece.own_len() as u32;
         let piece = salts::salted_piece(piece, self.salt).await?;
         stage(&self.api, self.id, self.stored, piece, memory).await.map(|()| self.stored += len)
+    }
+
+    /// The same, while the client sends what comes `next`.
+    pub async fn append_beside<T>(
+        &mut self,
+        piece: Content,
+        memory: OwnedSemaphorePermit,
+        next: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut next = pin!(next);
+        match select(pin!(self.append(piece, memory)), &mut next).await {
+            Either::Left((appended, _)) => appended?,
+            Either::Right((next, appending)) => return appending.await.and(next),
+        }
+        self.wait_for(next).await
     }
 
     /// Keeps the upload from expiring while its client is slow.

@@ -1,5 +1,6 @@
 //! Gives freed memory back to the system. glibc would keep the room of the largest message that each thread has seen.
 
+use super::large_blocks;
 use splitmesh_protocol::Time;
 use std::sync::OnceLock;
 
@@ -11,8 +12,8 @@ const LOOK_INTERVAL: Time = Time::from_millis(100);
 /// The budget, if there are several arenas. What one has freed is of no use to the others, so their peaks add up.
 static SHARED_BUDGET: OnceLock<usize> = OnceLock::new();
 
-/// Buffers over a 64th of the budget go back at once: a burst of them would stretch the heap, and any small allocation
-/// behind them would keep it so. Smaller ones are reused.
+/// Buffers over a 64th of the budget are mapped apart: a burst of them would stretch the heap, and any small allocation
+/// behind them would keep it so. [`large_blocks`] keeps a few for a moment.
 ///
 /// Trimming leaves up to a twelfth of the budget free at the top of every arena but the first, and glibc would make one
 /// for each of a member's 35 threads. So the default budget gets one arena, and only a hub's gets many:
@@ -21,6 +22,7 @@ static SHARED_BUDGET: OnceLock<usize> = OnceLock::new();
 pub fn fit_heap_to(memory_bytes: usize) {
     let arenas = (memory_bytes / BUDGET_AN_ARENA).saturating_sub(1).max(1) as i32;
     let [largest_reused, free_at_top] = [64, 12].map(|part| (memory_bytes / part).min(8 << 20) as i32);
+    large_blocks::keep_within(largest_reused as usize, memory_bytes / 2);
     if arenas > 1 {
         SHARED_BUDGET.get_or_init(|| memory_bytes);
     }
@@ -37,17 +39,19 @@ pub fn fit_heap_to(memory_bytes: usize) {
 pub struct Trimmer {
     trimmed_at: Time,
     looked_at: Time,
+    swept_at: Time,
     /// The least resident size since the last trim.
     least_resident: usize,
 }
 
 impl Trimmer {
     pub fn new(now: Time) -> Self {
-        Self { trimmed_at: now, looked_at: now, least_resident: 0 }
+        Self { trimmed_at: now, looked_at: now, swept_at: now, least_resident: 0 }
     }
 
+    /// Returns when to be called again, at the latest.
     #[allow(unsafe_code)]
-    pub fn trim_if_due(&mut self, now: Time) {
+    pub fn trim_if_due(&mut self, now: Time) -> Time {
         if now >= self.trimmed_at + TRIM_INTERVAL || self.is_pressed(now) {
             // SAFETY: it takes no pointer, and locks each arena that it looks at.
             #[cfg(target_env = "gnu")]
@@ -57,6 +61,11 @@ impl Trimmer {
             self.trimmed_at = now;
             self.least_resident = SHARED_BUDGET.get().and_then(|_| resident_bytes()).unwrap_or(0);
         }
+        if now >= self.swept_at + LOOK_INTERVAL {
+            large_blocks::sweep();
+            self.swept_at = now;
+        }
+        if large_blocks::are_any_kept() { self.swept_at + LOOK_INTERVAL } else { Time::MAX }
     }
 
     fn is_pressed(&mut self, now: Time) -> bool {

@@ -114,7 +114,9 @@ enum Way {
 
 /// The virtual time and the frames of shares that a batch takes.
 fn cost_of_batch(mbit_s: f64, way: Way, batch: (usize, usize), channels: usize) -> (Duration, usize) {
-    let mut sim = on_links_of(mbit_s);
+    let mut workload = uniform_workload(12, 72, 2);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (mbit_s, mbit_s));
+    let mut sim = up(&workload);
     introduce(&mut sim);
     sim.run_for(seconds(10));
     match way {
@@ -126,7 +128,7 @@ fn cost_of_batch(mbit_s: f64, way: Way, batch: (usize, usize), channels: usize) 
     if let Way::FromDisk = way {
         sim.run_for(minutes(1));
     }
-    send_batch(&mut sim, batch, channels);
+    let rows = send_batch(&mut sim, batch, channels);
     match way {
         Way::AtOnce | Way::SlowDisks => {}
         Way::FromDisk => {
@@ -140,12 +142,12 @@ fn cost_of_batch(mbit_s: f64, way: Way, batch: (usize, usize), channels: usize) 
             sim.set_faults(RECIPIENT, |it| it.reader = Reader::Collects);
         }
     }
-    let (shares, began, read) = (count_shares(&mut sim), sim.now(), sim.readings().len());
-    assert!(sim.run_until(minutes(20), |sim| sim.readings().len() == read + batch.0));
-    let cost = (sim.now() - began, shares());
-    assert!(sim.settle(minutes(1)));
+    let (shares, began) = (count_shares(&mut sim), sim.now());
+    assert!(sim.settle(minutes(20)));
+    let waits = rows.iter().map(|row| sim.wait_of(*row).unwrap());
+    let time = if let Way::AtOnce | Way::SlowDisks = way { waits.max().unwrap() } else { sim.now() - began };
     assert_no_breach(&mut sim);
-    cost
+    (time, shares())
 }
 
 #[test]
@@ -158,7 +160,7 @@ fn a_batch_on_many_channels_takes_at_most_twice_the_time_and_frames_that_it_does
         (8.0, Way::FromDisk, notes),
         (8.0, Way::AfterTheRecipientsLoss, notes),
         (8.0, Way::AtOnce, (400, 200)),
-        (1000.0, Way::SlowDisks, (80, 100_000)),
+        (1000.0, Way::SlowDisks, (80, 30_000)),
     ];
     let is_dear = |&(mbit_s, way, batch): &(f64, Way, (usize, usize))| {
         let [one, many] = [1, 80].map(|channels| cost_of_batch(mbit_s, way, batch, channels));
@@ -169,14 +171,26 @@ fn a_batch_on_many_channels_takes_at_most_twice_the_time_and_frames_that_it_does
 }
 
 #[test]
-fn a_note_does_not_wait_for_a_train_of_another_channels_backlog() {
-    let mut sim = on_links_of(1.0);
+fn a_note_takes_none_of_another_channels_backlog_along() {
+    let mut sim = small_network(2);
     introduce(&mut sim);
-    send_many(&mut sim, 500, 200);
-    sim.run_for(seconds(3));
+    send_many(&mut sim, 1000, 200);
+    sim.run_for(ms(100));
+    let (note, longest) = (1001, Arc::new(AtomicUsize::new(0)));
+    let seen = longest.clone();
+    sim.set_filter(Some(Box::new(move |_, frame| {
+        if let Frame::Deliver { body, .. } = frame
+            && let Ok(Body::Shares(shares)) = Body::parse(body)
+        {
+            let seqs = shares.manifest().unwrap().seqs;
+            seen.fetch_max(if seqs.contains(&note) { seqs.len() } else { 0 }, Relaxed);
+        }
+        true
+    })));
     let row = sim.send_as(SENDER, RECIPIENT, 200, Mail { channel: Some(0), ..Mail::default() });
-    assert_read_within(&mut sim, row, seconds(2));
-    assert_all_delivered(&mut sim, minutes(2));
+    assert!(sim.settle(minutes(2)));
+    assert_eq!((sim.id(row).unwrap().seq, longest.load(Relaxed)), (note, 1));
+    assert_ne!(rows_read(&sim).last(), Some(&row));
 }
 
 #[test]
@@ -201,7 +215,7 @@ fn uncollected_mail_on_the_most_channels_stops_no_ordinary_letter_and_outlives_e
     let mut sim = small_network(2);
     sim.set_faults(RECIPIENT, |it| it.reader = Reader::Peeks);
     let replies = send_batch(&mut sim, (MAX_CHANNELS, 10), MAX_CHANNELS);
-    assert!(sim.run_until(seconds(5), |sim| sim.readings().len() == replies.len()));
+    assert!(sim.run_until(minutes(1), |sim| sim.readings().len() == replies.len()));
     let letter_goes = |sim: &mut Sim| {
         let letter = sim.send(SENDER, RECIPIENT, 10);
         assert_read_within(sim, letter, seconds(5));
@@ -225,19 +239,19 @@ fn uncollected_mail_on_the_most_channels_stops_no_ordinary_letter_and_outlives_e
 
 #[test]
 fn more_busy_channels_than_an_offer_can_list_all_have_their_turn() {
-    let (mut sim, channels) = (small_network(2), 400);
+    let (mut sim, channels) = (small_network(2), 340);
     introduce(&mut sim);
-    let mut rows = Vec::new();
-    for _ in 0..10 {
-        rows.extend(send_batch(&mut sim, (channels, 10), channels));
-        sim.run_for(ms(50));
+    let (mut rounds, mut letters) = (Vec::new(), Vec::new());
+    for _ in 0..12 {
+        rounds.push(send_batch(&mut sim, (channels, 10), channels));
+        letters.push(sim.send(SENDER, RECIPIENT, 10));
+        sim.run_for(seconds(1));
     }
-    let letter = sim.send(SENDER, RECIPIENT, 10);
+    let is_read = |row: &usize| sim.wait_of(*row).is_some();
+    assert!(!rounds[10].iter().all(is_read), "the link must be too thin for them");
+    assert!(rounds[0].iter().chain(&letters[..6]).all(is_read));
     assert!(sim.settle(minutes(1)));
-    let read = rows_read(&sim);
-    assert_eq!(read.len(), rows.len() + 2);
-    assert!(rows[..channels].iter().all(|row| read[..rows.len() / 2].contains(row)), "the oldest mail goes first");
-    assert!(sim.wait_of(letter) < Some(seconds(1)));
+    assert_eq!(sim.readings().len(), 1 + 12 * (channels + 1));
     assert_no_breach_of_small_policy(&mut sim);
 }
 

@@ -253,8 +253,21 @@ impl Conversation {
         })
     }
 
+    /// Mail on a new channel would else wait for the answer to the ask that is out, and only then be offered.
+    fn adds_to_offer(&self, cx: &Context) -> bool {
+        self.sender.has_unlisted_train()
+            && self.asking.tries() == 1
+            && self.session.adopted().is_some()
+            && !self.is_stranger(cx.now, cx.tuning)
+            && self.may_offer(cx)
+    }
+
+    fn may_offer(&self, cx: &Context) -> bool {
+        !self.sender.is_empty() && cx.room.may_send && !self.sender.awaits_word()
+    }
+
     fn control_at(&self, cx: &Context, may_ask: bool) -> Time {
-        let is_due = self.owed.is_some() || self.announcement == Announcement::Report;
+        let is_due = self.owed.is_some() || self.announcement == Announcement::Report || self.adds_to_offer(cx);
         let ack_at = self.receiver.ack_at.filter(|_| self.session.adopted().is_some()).unwrap_or(Time::MAX);
         let wanted = if is_due { Time::ZERO } else { ack_at.min(if may_ask { self.ask_at(cx) } else { Time::MAX }) };
         wanted.max(self.control_pacer.ready_at(cx.tuning.heartbeat))
@@ -324,12 +337,15 @@ impl Conversation {
         if let Some(echo) = echo.filter(|_| !self.asking.is_unreachable()) {
             frame.report = Some(cx.links.report()).filter(|report| report.version != self.report_sent).cloned();
             self.report_sent = cx.links.report().version;
-            if asks && !self.sender.is_empty() && cx.room.may_send && !self.sender.awaits_word() {
+            if asks && self.may_offer(cx) || self.withheld.is_none() && self.adds_to_offer(cx) {
                 let theirs = self.their_most_queues.map_or(usize::MAX, usize::from).max(OfficeTuning::LEAST_QUEUES);
                 let most_queues = tuning.queues_per_frame_at(cx.links.uplink().kbit_s()).min(theirs);
                 frame.offer = Some(self.sender.offer(cx, echo.incarnation, frame.serial.count, most_queues));
                 if frame.sealed_len() < LONGEST_BODY / 2 {
                     frame.reply_key = self.take_owed_reply_key(cx).map(Into::into);
+                }
+                if !asks {
+                    self.sender.note_unasked_offer();
                 }
                 command = self.sender.last_command();
             }

@@ -342,6 +342,8 @@ impl Sender {
         if new_keying.is_some() {
             places.iter().for_each(|at| self.outbox.queues_mut()[*at].keyed_at = cx.now);
         }
+        let is_unlisted = |queue: &Queue| queue.id.stream.is_named_channel() && !queue.is_listed;
+        self.outbox.has_unlisted_train |= places.iter().any(|at| is_unlisted(&self.outbox.queues()[*at]));
         let lead = &self.outbox.queues()[places[0]];
         let addressees = messages.iter().filter_map(|message| addressee_beyond(lead.id, message)).collect();
         let mut transfer =

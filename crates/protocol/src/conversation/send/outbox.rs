@@ -33,6 +33,8 @@ pub(crate) struct Outbox {
     pub awaits_word: bool,
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
+    /// A train has left with mail of a named channel that the last offer did not list.
+    pub has_unlisted_train: bool,
     was_cut: bool,
     /// More streams have work than an offer can list.
     is_short_of_places: bool,
@@ -252,7 +254,7 @@ impl Outbox {
         self.assign_places(cx);
         self.note_places_offered(count);
         let (offers, page) = self.list(cx, count, most_queues);
-        self.is_outdated = false;
+        (self.is_outdated, self.has_unlisted_train) = (false, false);
         self.was_cut = self.is_short_of_places || offers.iter().any(|offered| offered.is_cut);
         (offers, page)
     }

@@ -86,7 +86,8 @@ pub(super) fn stored_plan(cx: &Context, theirs: &PeerLinks, seats: &[Seat]) -> O
     let Keying { ledger, shape, .. } = keyings.clone().next()?;
     let train = longest_train(keyings.map(|keying| keying.shape));
     let train = train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k))?;
-    let checked = (**ledger).clone().check(cx.links.roster().rules()).ok().filter(|_| theirs.allows(cx, shape.kind()))?;
+    let checked =
+        (**ledger).clone().check(cx.links.roster().rules()).ok().filter(|_| theirs.allows(cx, shape.kind()))?;
     Some(Plan { train, checked, stocked: 0 })
 }
 

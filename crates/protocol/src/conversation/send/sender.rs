@@ -600,6 +600,16 @@ impl Sender {
         }
     }
 
+    /// Its recipient would hold it until the next offer.
+    pub fn has_unlisted_train(&self) -> bool {
+        self.outbox.has_unlisted_train && self.has_transfers()
+    }
+
+    /// An offer has gone that draws no answer, so the next ask must repeat it.
+    pub fn note_unasked_offer(&mut self) {
+        self.outbox.is_outdated = true;
+    }
+
     pub fn trim(&mut self) {
         self.transfers.shrink_to_fit();
         self.please_link.shrink_to_fit();

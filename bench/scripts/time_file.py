@@ -28,8 +28,8 @@ def cpu_s(nodes: list[Node]) -> float:
     return sum(int(each[11]) + int(each[12]) for each in fields) / os.sysconf("SC_CLK_TCK")
 
 
-def peak_mb(node: Node) -> int:
-    return int(Path(f"/proc/{node['pid']}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
+def memory_mb(node: Node, field: str) -> int:
+    return int(Path(f"/proc/{node['pid']}/status").read_text().partition(f"{field}:")[2].split()[0]) >> 10
 
 
 @contextmanager
@@ -44,6 +44,7 @@ def stage(name: str, parts: dict[str, list[Node]]) -> Iterator[None]:
 def send_and_read(nodes: Node, file: Path, out: Path) -> None:
     sender, recipient = nodes["offices"][:2]
     parts = {"sender": [sender], "relays": nodes["relays"], "recipient": [recipient]}
+    at_rest = [memory_mb(node, "VmRSS") for node in (sender, recipient)]
     with stage("in all", parts):
         with stage("accepted", parts):
             id = json.loads(curl(sender, "/v1/messages?to=office-2", "-X", "POST", "-T", file))["id"]
@@ -53,7 +54,8 @@ def send_and_read(nodes: Node, file: Path, out: Path) -> None:
             curl(recipient, f"/v1/inbox/{id}", "-o", os.devnull)
     curl(recipient, f"/v1/inbox/{id}", "-o", out)
     subprocess.run(["cmp", file, out], check=True)
-    print(f"peak memory: sender {peak_mb(sender)} MB, recipient {peak_mb(recipient)} MB")
+    peaks = [memory_mb(node, "VmHWM") for node in (sender, recipient)]
+    print(f"memory of sender and recipient: {at_rest} MB before, and {peaks} at most")
     out.unlink()
     with stage("erased", parts):
         curl(recipient, "/v1/collect", "-d", json.dumps({"ids": [id]}))

@@ -240,7 +240,13 @@ fn unpack(
         return Err(Error::NotSigned);
     }
     // A body's buffer still holds its padding, which a stolen sender can make as large as it likes.
-    let content = |Unpacked { envelope, body, .. }| Content { envelope, body: body.into_boxed_slice().into() };
+    // Cutting it off takes a copy, which a large body is spared if it has little.
+    let content = |Unpacked { envelope, mut body, .. }| {
+        if body.capacity() - body.len() > body.len() / 256 {
+            body.shrink_to_fit();
+        }
+        Content { envelope, body: body.into() }
+    };
     Ok(unpacked.into_iter().map(content).collect())
 }
 

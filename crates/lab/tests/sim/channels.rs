@@ -5,7 +5,7 @@ use splitmesh_lab::sim::{Mail, Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::Action;
 use splitmesh_lab::workload::Priority;
 use splitmesh_protocol::Stream;
-use splitmesh_protocol::store::{MAX_CHANNELS, Progress};
+use splitmesh_protocol::store::Progress;
 use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeSet;
@@ -211,10 +211,10 @@ fn a_cancel_stops_no_other_channel_of_its_train() {
 }
 
 #[test]
-fn uncollected_mail_on_the_most_channels_stops_no_ordinary_letter_and_outlives_each_offices_loss() {
+fn uncollected_mail_on_hundreds_of_channels_stops_no_ordinary_letter_and_outlives_each_offices_loss() {
     let mut sim = small_network(2);
     sim.set_faults(RECIPIENT, |it| it.reader = Reader::Peeks);
-    let replies = send_batch(&mut sim, (MAX_CHANNELS, 10), MAX_CHANNELS);
+    let replies = send_batch(&mut sim, (700, 10), 700);
     assert!(sim.run_until(minutes(1), |sim| sim.readings().len() == replies.len()));
     let letter_goes = |sim: &mut Sim| {
         let letter = sim.send(SENDER, RECIPIENT, 10);

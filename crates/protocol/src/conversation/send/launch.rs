@@ -17,7 +17,7 @@ use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Message, Reason};
 use crate::wire::{Control, Manifest};
 use crate::{QueueId, Stream, Time, Warning};
-use splitmesh_sharing::{Error, Priority, SharingKind};
+use splitmesh_sharing::{Error, Piece, Priority, SharingKind};
 
 impl Sender {
     /// Returns when it next has something to do unprompted.
@@ -31,13 +31,16 @@ impl Sender {
         self.keyings.time(cx.now, cx.durable, cx.tuning);
         self.note_room_found();
         self.erase_keys_past_limit(cx);
-        self.wanted = None;
+        // A fast path takes a file's piece in less time than lies between the office's calls to shed.
+        if self.wanted.take().is_some_and(|(_, bytes)| bytes >= Piece::LEN as usize) {
+            self.transfers.iter_mut().for_each(|transfer| transfer.shed(usize::MAX));
+        }
         self.assume_first_window(cx, path);
         self.hold_back(cx);
         self.drop_transfers(|it| !path.links.allows(cx, it.manifest.train.shape().kind()));
         self.withdraw_lost_spares(cx);
         self.count_first_notes(cx);
-        self.outbox.assign_places(cx);
+        self.outbox.review_places(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         let rescue_at = if may_launch { self.rescue(cx, path) } else { Time::MAX };
@@ -319,6 +322,9 @@ impl Sender {
             self.wanted = self.wanted.map(|(first, bytes)| (first, bytes.max(needed)));
             return None;
         }
+        // The next turn is that of the first queue which was passed over.
+        let served = others.into_iter().take_while(|other| places.contains(other)).last().unwrap_or(at);
+        self.departures.on_launch(cx.now, self.outbox.queues()[served].id.stream, cx.tuning);
         self.start(cx, path, (at, &places), plan);
         Some(())
     }
@@ -356,7 +362,6 @@ impl Sender {
             cx.emit(Event::Speculated(bytes.min(self.window.left(transfer.priority(), cx.tuning))));
         }
         self.window.on_begin();
-        self.departures.on_launch(cx.now, self.outbox.queues()[at].id.stream, cx.tuning);
         self.transfers.insert(place, transfer);
         self.note_progress(cx.now);
     }

@@ -38,6 +38,7 @@ pub(crate) struct Outbox {
     was_cut: bool,
     /// More streams have work than an offer can list.
     is_short_of_places: bool,
+    are_places_stale: bool,
     /// The last frame to list a stream that had waited for its place, until it is answered.
     places_offered_in: Option<u64>,
     /// `None` between its rounds.
@@ -139,6 +140,9 @@ impl Outbox {
         let (seq, position, deadline) = (row.id.seq, row.position, row.deadline);
         let message =
             content.map(|content| Message { seq, position, deadline, content, keying: None, keyed: false, rescues: 0 });
+        if self.is_short_of_places && row.stream.is_named_channel() && !self.queues[at].has_work() {
+            (self.queues[at].place, self.is_outdated) = (Place::Awaited, true);
+        }
         self.is_outdated |= !self.queues[at].add(now, row, message);
     }
 
@@ -159,7 +163,7 @@ impl Outbox {
         // Whatever the one adopted before had forgotten is in doubt already.
         let is_enough = |vouched: &Option<Incarnation>| vouched.is_some() && [last, self.adopted].contains(vouched);
         let may_have_forgotten = last.is_some() && last != Some(theirs) && !greeting.vouches_for.iter().any(is_enough);
-        self.has_their_gap = greeting.has_no_gap.is_none();
+        (self.has_their_gap, self.are_places_stale) = (greeting.has_no_gap.is_none(), true);
         if self.adopted.replace(theirs) != Some(theirs) {
             self.their_store = None;
         }

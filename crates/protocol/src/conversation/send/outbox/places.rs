@@ -31,7 +31,15 @@ impl Place {
 }
 
 impl Outbox {
-    pub fn assign_places(&mut self, cx: &Context) {
+    /// Call before any launch. While places are short, only an answer or an offer changes them.
+    pub fn review_places(&mut self, cx: &Context) {
+        if !self.is_short_of_places || self.are_places_stale {
+            self.assign_places(cx);
+        }
+    }
+
+    pub(super) fn assign_places(&mut self, cx: &Context) {
+        self.are_places_stale = false;
         if self.queues.len() <= PLACES && !self.is_short_of_places {
             return;
         }
@@ -95,6 +103,7 @@ impl Outbox {
     }
 
     pub(super) fn note_places_answered(&mut self, answers: Option<u64>) {
+        self.are_places_stale = true;
         if self.places_offered_in.take_if(|count| answers >= Some(*count)).is_some() {
             self.queues.iter_mut().filter(|it| it.place == Place::Offered).for_each(|it| it.place = Place::Held);
         }

@@ -1,4 +1,4 @@
-"""Uncollected mail lies in one more than the most channels, so the sender forgets one. The recipient then loses its disk.
+"""Uncollected mail lies in one channel too many, so the sender forgets one. The recipient then loses its disk.
 
 --control: it lies in the most channels.
 """
@@ -17,7 +17,9 @@ def test():
         a.await_state(id, "delivered")
         ids.append(id)
     b.wipe()
-    until(lambda: len(b.inbox()) >= MOST_CHANNELS, 90, "the spares were not sent again")
+    # After so many pages of asking, an idle sender would look again only in minutes.
+    a.send(b, b"an ordinary letter")
+    until(lambda: len(b.inbox()) > MOST_CHANNELS, 90, "the spares were not sent again")
 
     def unreported():
         return [id for id in set(ids) - {it["id"] for it in b.inbox()} if a.fate(id)[1] != "lost_by_recipient"]

@@ -9,7 +9,7 @@ import itertools
 from rig.disks import compiled
 from rig.network import Network
 from rig.strain import fill_channels, free_channels
-from rig.verdict import CONTROL, need, run, until
+from rig.verdict import CONTROL, need, run
 
 # Once the file ARMED exists, the process ends after SYNCS more syncs.
 CRASH = r"""

@@ -241,17 +241,20 @@ fn uncollected_mail_on_hundreds_of_channels_stops_no_ordinary_letter_and_outlive
 fn more_busy_channels_than_an_offer_can_list_all_have_their_turn() {
     let (mut sim, channels) = (small_network(2), 340);
     introduce(&mut sim);
-    let (mut rounds, mut letters) = (Vec::new(), Vec::new());
-    for _ in 0..12 {
-        rounds.push(send_batch(&mut sim, (channels, 10), channels));
-        letters.push(sim.send(SENDER, RECIPIENT, 10));
-        sim.run_for(seconds(1));
+    let mut first = send_batch(&mut sim, (channels, 10), channels);
+    sim.run_for(ms(500));
+    first.push(sim.send(SENDER, RECIPIENT, 10));
+    // More comes than the link carries, until the first of all channels is read.
+    let mut sent = first.len();
+    while first.iter().any(|row| sim.wait_of(*row).is_none()) {
+        sent += send_batch(&mut sim, (channels, 10), channels).len();
+        sim.run_for(seconds(2));
+        println!("{:?}: {} of {sent} read", sim.now(), sim.readings().len());
+        assert!(sim.readings().len() < 5 * channels, "some channel waits for the others' later mail");
     }
-    let is_read = |row: &usize| sim.wait_of(*row).is_some();
-    assert!(!rounds[10].iter().all(is_read), "the link must be too thin for them");
-    assert!(rounds[0].iter().chain(&letters[..6]).all(is_read));
+    assert!(sim.readings().len() + channels / 2 < sent, "the link must be too thin for them");
     assert!(sim.settle(minutes(1)));
-    assert_eq!(sim.readings().len(), 1 + 12 * (channels + 1));
+    assert_eq!(sim.readings().len(), 1 + sent);
     assert_no_breach_of_small_policy(&mut sim);
 }
 

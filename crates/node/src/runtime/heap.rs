@@ -22,7 +22,7 @@ static SHARED_BUDGET: OnceLock<usize> = OnceLock::new();
 pub fn fit_heap_to(memory_bytes: usize) {
     let arenas = (memory_bytes / BUDGET_AN_ARENA).saturating_sub(1).max(1) as i32;
     let [largest_reused, free_at_top] = [64, 12].map(|part| (memory_bytes / part).min(8 << 20) as i32);
-    large_blocks::keep_within(largest_reused as usize, memory_bytes / 3);
+    large_blocks::keep_within(largest_reused as usize, memory_bytes / 4);
     if arenas > 1 {
         SHARED_BUDGET.get_or_init(|| memory_bytes);
     }

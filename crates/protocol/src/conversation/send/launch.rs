@@ -219,7 +219,7 @@ impl Sender {
     /// Starts one transfer, or the load that it needs. `None` if no more can start now.
     fn launch(&mut self, cx: &mut Context, path: &Path, priority: Priority) -> Option<()> {
         let (at, others) = self.next_queues(cx, path, priority)?;
-        let (tuning, kbit_s, rate) = (cx.tuning, self.kbit_s(cx), self.assumed_kbit_s(cx));
+        let (tuning, rate) = (cx.tuning, self.assumed_kbit_s(cx));
         let ahead = &self.transfers[..self.place_for(at)];
         let own = || ahead.iter().filter(|transfer| transfer.priority() == priority);
         let unsent: usize = own().map(Transfer::unsent_bytes).sum();
@@ -289,7 +289,14 @@ impl Sender {
         if self.withdraw_parcels_for_ended_keys(cx, at) {
             return Some(());
         }
-        let seats = board(self.outbox.queues(), &riders, largest_to_join(cx, rate));
+        self.plan_and_start(cx, path, &riders, &others)
+    }
+
+    /// It is the turn of the first of `riders`, and then of `others`.
+    fn plan_and_start(&mut self, cx: &mut Context, path: &Path, riders: &[usize], others: &[usize]) -> Option<()> {
+        let (at, kbit_s) = (riders[0], self.kbit_s(cx));
+        let priority = self.outbox.queues()[at].id.stream.priority();
+        let seats = board(self.outbox.queues(), riders, largest_to_join(cx, self.assumed_kbit_s(cx)));
         let positions = Vec::from_iter(seats.iter().map(|(at, message)| (*at, message.position)));
         let (queues, (lead, first)) = (self.outbox.queues(), seats[0]);
         let plan = match queues[lead].next_keying(first) {
@@ -323,7 +330,7 @@ impl Sender {
             return None;
         }
         // The next turn is that of the first queue which was passed over.
-        let served = others.into_iter().take_while(|other| places.contains(other)).last().unwrap_or(at);
+        let served = others.iter().copied().take_while(|other| places.contains(other)).last().unwrap_or(at);
         self.departures.on_launch(cx.now, self.outbox.queues()[served].id.stream, cx.tuning);
         self.start(cx, path, (at, &places), plan);
         Some(())

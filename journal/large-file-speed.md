@@ -1,0 +1,51 @@
+# A large file on a fast path
+
+**Decision.** Freed large buffers are used again, an office hires up to three threads while pieces pass, and an upload reads its next piece while the last is stored.
+
+## The problem
+
+1 GiB took 17 s on loopback, and a synced copy 0.6 s: 3.1 s to be accepted, 11.5 s to become readable, and 2.3 s to be read into a file. That is
+`bench/scripts/time_file.py` at `5324dbd4`, with 120 relays on four cores of an AMD EPYC (Zen 5). The three stages cannot overlap, since a file is accepted whole and shown whole.
+
+The sender's main thread ran for 10.4 s of the 11.5, and the recipient's for 8.9. About 8 of the 35 s of CPU in all went on page faults and on clearing pages: the default budget has glibc map each buffer
+over 640 KB afresh, and a piece passes through about ten.
+
+## The roofline
+
+Seconds of CPU for 1 GiB, from the profile. The relays' parts and the sockets' are estimates. Shares are about 1.6 times the file, and keys half.
+
+| work that the rules fix | sender | relays | recipient |
+| --- | --- | --- | --- |
+| Key from the kernel's generator (R1) | 1.4 | | |
+| Coding | 0.6 | | 1.4 |
+| Digest, signature's hash and commitment | 0.6 | | 0.5 |
+| Tags (R3), and TLS under AES-GCM-SIV | 1.1 | about 2 | 1.0 |
+| Sockets | 1 | about 3 | 0.6 |
+| Encrypting, parity and the page cache, in and out | 2 | | 1.5 |
+
+That is about 17 s of CPU, or 2.8 s on six cores if all overlapped, and 0.6 s each for the upload and the read, which the disk and one socket bind. So 5 s needs nearly all of the cores all of the time.
+
+The memory budget forbids that. A quarter of the default 40 MB is for sending, and one piece's shares take 7. So a piece's split, the sync of its key, and half of its sending come one after another.
+
+## What changed
+
+| change | what it gains by itself |
+| --- | --- |
+| The allocator keeps up to eight freed large buffers, within a quarter of the budget, for 0.1 to 0.2 s. A new one is resized from the nearest. | The offices' CPU falls from 26 to 31 s to 18 to 21. The next and the fourth change were in that build too, and save no CPU. |
+| A job of 3 MiB or more starts up to three threads, which end a second after the last. | No CPU. Splitting and joining leave the main threads, and the key is drawn on three cores. With the first change, the sender's main thread runs 4.1 s and not 10.4, and the recipient's 3.0 and not 8.9. |
+| A sender that waits for a piece's memory sheds its sent shares at once. | Up to 20 ms a piece, which is the pause between the office's own calls to shed. From reading the code, and not measured apart. |
+| An upload reads its next piece while the last is stored. | The read's part of each piece's time. Not measured apart. |
+| A large body keeps a little padding. | One copy of each piece at the recipient. Not measured apart. |
+
+The wait itself was not timed on a quiet machine: with a load of 100 on 32 cores, a run took 17 to 20 s against 27 before. The sender's resident size grew by 35 MB and the recipient's by 42, against about 27 and 20 before, while a third of the budget could be kept.
+
+## Not chosen
+
+- **A higher threshold for mapping.** One call, but it is [what stretched the heap](member-memory.md).
+- **Lending the idle receiving memory to the sender.** Two pieces would then overlap fully. But the sender's resident size already grows by nearly the whole budget, with the upload's buffers and the keys.
+- **Keying pieces during the upload.** A ledger is final and a plan should be fresh, and nothing may leave before the file is accepted.
+- **Jobs on the thread that loads.** It needs no thread, but a note's load would wait behind them, and one thread draws a piece's key in 5 ms.
+
+## A wrong guess
+
+The read seemed to take 2.3 s of the office's time. Most of it was `curl` writing the file, so the benchmark now times a read that keeps nothing, and checks a second one.

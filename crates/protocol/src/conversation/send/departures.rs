@@ -3,12 +3,17 @@
 use super::queue::Queue;
 use crate::{OfficeTuning, Stream, Time};
 
-#[derive(Default)]
 pub(super) struct Departures {
-    last_stream: Option<Stream>,
+    last_stream: Stream,
     next_at: Time,
     /// Other queues have been asked to load their mail for the next train.
     has_called_company: bool,
+}
+
+impl Default for Departures {
+    fn default() -> Self {
+        Self { last_stream: Stream(u64::MAX), next_at: Time::ZERO, has_called_company: false }
+    }
 }
 
 impl Departures {
@@ -19,7 +24,7 @@ impl Departures {
 
     /// The place in `queues` of the first stream after the one that left last.
     pub fn next_place(&self, queues: &[Queue]) -> usize {
-        self.last_stream.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last))
+        queues.partition_point(|queue| queue.id.stream <= self.last_stream)
     }
 
     pub fn has_called_company(&self) -> bool {
@@ -34,6 +39,6 @@ impl Departures {
     pub fn on_launch(&mut self, now: Time, stream: Stream, tuning: &OfficeTuning) {
         let saved_from = now.saturating_sub(tuning.train_gap * tuning.train_burst);
         let next_at = self.next_at.clamp(saved_from, now) + tuning.train_gap;
-        *self = Self { last_stream: Some(stream), next_at, has_called_company: false };
+        *self = Self { last_stream: stream, next_at, has_called_company: false };
     }
 }

@@ -39,8 +39,6 @@ pub(crate) struct Outbox {
     /// More streams have work than an offer can list.
     is_short_of_places: bool,
     are_places_stale: bool,
-    /// The last frame to list a stream that had waited for its place, until it is answered.
-    places_offered_in: Option<u64>,
     /// `None` between its rounds.
     audit: Option<Box<Audit>>,
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
@@ -256,8 +254,8 @@ impl Outbox {
         self.queues.retain(|queue| !queue.is_empty() || is_in_use(queue));
 
         self.assign_places(cx);
-        self.note_places_offered(count);
         let (offers, page) = self.list(cx, count, most_queues);
+        self.note_places_offered(count);
         (self.is_outdated, self.has_unlisted_train) = (false, false);
         self.was_cut = self.is_short_of_places || offers.iter().any(|offered| offered.is_cut);
         (offers, page)
@@ -316,7 +314,6 @@ impl Outbox {
     /// Returns whether it told anything new.
     pub fn on_ack(&mut self, cx: &mut Context, ack: &Ack) -> bool {
         let mut is_news = false;
-        self.note_places_answered(ack.answers);
         let place = |told: &crate::wire::QueueAck| {
             self.index(QueueId {
                 peer: cx.peer,
@@ -328,6 +325,7 @@ impl Outbox {
         listed.sort_by_key(|(at, _)| *at);
         let (is_audit, mut unfinished) =
             (self.audit.as_ref().is_some_and(|it| it.is_answered_by(ack.answers)), Vec::new());
+        self.note_places_answered(is_audit);
         for (at, told) in listed {
             let is_next = self.earlier(at).all(Queue::is_resolved);
             let effect = self.queues[at].on_ack(cx, told, is_next);

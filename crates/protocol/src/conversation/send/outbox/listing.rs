@@ -32,6 +32,11 @@ impl Audit {
         self.asked.is_some_and(|(count, _)| answers >= Some(count))
     }
 
+    /// No answer to a frame before the one numbered `count` will do.
+    pub fn await_answer_to(&mut self, count: u64) {
+        self.asked.iter_mut().for_each(|(first, _)| *first = count);
+    }
+
     /// `unfinished` is the first queue of which the answer had more to tell, with whether it told any.
     pub fn turn(self, unfinished: Option<(QueueKey, bool)>) -> Option<Self> {
         let (key, has_moved) = unfinished.or_else(|| Some((self.asked?.1?, true)))?;

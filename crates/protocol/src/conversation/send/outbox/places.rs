@@ -95,16 +95,18 @@ impl Outbox {
         self.queues[at..].iter().take_while(move |queue| queue.id.stream == self.queues[at].id.stream)
     }
 
-    /// For the offer in the frame numbered `count`.
+    /// For the offer in the frame numbered `count`. The answer that ends its page also tells of these.
     pub(super) fn note_places_offered(&mut self, count: u64) {
         for queue in self.queues.iter_mut().filter(|queue| queue.place == Place::Given) {
-            (queue.place, self.places_offered_in) = (Place::Offered, Some(count));
+            queue.place = Place::Offered;
+            self.audit.iter_mut().for_each(|audit| audit.await_answer_to(count));
         }
     }
 
-    pub(super) fn note_places_answered(&mut self, answers: Option<u64>) {
+    /// Call for each ack.
+    pub(super) fn note_places_answered(&mut self, ends_page: bool) {
         self.are_places_stale = true;
-        if self.places_offered_in.take_if(|count| answers >= Some(*count)).is_some() {
+        if ends_page {
             self.queues.iter_mut().filter(|it| it.place == Place::Offered).for_each(|it| it.place = Place::Held);
         }
     }

@@ -39,6 +39,10 @@ The memory budget forbids that. A quarter of the default 40 MB is for sending, a
 
 The wait itself was not timed on a quiet machine: with a load of 100 on 32 cores, a run took 17 to 20 s against 27 before. The sender's resident size grew by 35 MB and the recipient's by 42, against about 27 and 20 before, while a third of the budget could be kept.
 
+## Members
+
+They have neither of the first two changes. With both, `overloaded_member_passes_memory` saw a member grow by 57 MB, past its budget of 40. Only buffers from 1.5 MiB are kept, so that smaller mail takes what it took.
+
 ## Not chosen
 
 - **A higher threshold for mapping.** One call, but it is [what stretched the heap](member-memory.md).

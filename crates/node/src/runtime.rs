@@ -26,7 +26,7 @@ pub use announcement::Announcement;
 pub use committer::Committer;
 pub use driver::Driver;
 pub use handle::{Handle, Stopping, StoreAccess};
-pub use heap::fit_heap_to;
+pub use heap::{fit_heap_to, reuse_large_blocks};
 pub use large_blocks::LargeBlocks;
 pub use loader::Loader;
 pub use mailbox::{Event, Mailbox};

@@ -13,7 +13,7 @@ const LOOK_INTERVAL: Time = Time::from_millis(100);
 static SHARED_BUDGET: OnceLock<usize> = OnceLock::new();
 
 /// Buffers over a 64th of the budget are mapped apart: a burst of them would stretch the heap, and any small allocation
-/// behind them would keep it so. [`large_blocks`] keeps a few for a moment.
+/// behind them would keep it so. Smaller ones are reused.
 ///
 /// Trimming leaves up to a twelfth of the budget free at the top of every arena but the first, and glibc would make one
 /// for each of a member's 35 threads. So the default budget gets one arena, and only a hub's gets many:
@@ -22,7 +22,6 @@ static SHARED_BUDGET: OnceLock<usize> = OnceLock::new();
 pub fn fit_heap_to(memory_bytes: usize) {
     let arenas = (memory_bytes / BUDGET_AN_ARENA).saturating_sub(1).max(1) as i32;
     let [largest_reused, free_at_top] = [64, 12].map(|part| (memory_bytes / part).min(8 << 20) as i32);
-    large_blocks::keep_within(largest_reused as usize, memory_bytes / 4);
     if arenas > 1 {
         SHARED_BUDGET.get_or_init(|| memory_bytes);
     }
@@ -33,6 +32,11 @@ pub fn fit_heap_to(memory_bytes: usize) {
         libc::mallopt(libc::M_TRIM_THRESHOLD, free_at_top);
         libc::mallopt(libc::M_ARENA_MAX, arenas);
     }
+}
+
+/// Keeps a few buffers of the size of a file's pieces and their keys for a moment. A member's budget has no room for that.
+pub fn reuse_large_blocks(memory_bytes: usize) {
+    large_blocks::keep_within(3 << 19, memory_bytes / 4);
 }
 
 /// Trims each minute, and a hub also whenever it grows while it is near its budget.

@@ -1,6 +1,6 @@
 //! Extra threads, which split and join messages. Those that are idle help with a large one.
 //!
-//! A hub has them always. Another office has a few only while the pieces of a large file pass.
+//! A hub has them always. Another office of one machine has a few only while the pieces of a large file pass.
 
 use super::mailbox::{Event, Mailbox};
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
@@ -22,19 +22,20 @@ pub struct Crew {
     workers: Option<Workers>,
     /// `Time::MAX` if they stand, or there are none.
     hired_until: Time,
+    may_hire: bool,
     driver: Mailbox,
 }
 
 impl Crew {
-    pub fn start(threads: u16, driver: &Mailbox) -> Result<Self, ThreadPoolBuildError> {
+    /// A member hires none, since jobs that overlap would take it past its memory budget.
+    pub fn start(threads: u16, is_member: bool, driver: &Mailbox) -> Result<Self, ThreadPoolBuildError> {
         let workers = (threads > 0).then(|| Workers::start(threads.into(), driver)).transpose()?;
-        Ok(Self { workers, hired_until: Time::MAX, driver: driver.clone() })
+        Ok(Self { workers, hired_until: Time::MAX, may_hire: threads == 0 && !is_member, driver: driver.clone() })
     }
 
     /// Takes the jobs, unless the caller had better run them.
     pub fn offer(&mut self, now: Time, jobs: &mut Vec<Job>) {
-        let are_standing = self.workers.is_some() && self.hired_until == Time::MAX;
-        if !are_standing && jobs.iter().any(|job| job.bytes() >= LEAST_WORTH_HIRING) {
+        if self.may_hire && jobs.iter().any(|job| job.bytes() >= LEAST_WORTH_HIRING) {
             let threads = || available_parallelism().map_or(1, usize::from).min(MOST_HIRED);
             // Where no thread can be started, the caller goes on by itself.
             self.workers = self.workers.take().or_else(|| Workers::start(threads(), &self.driver).ok());

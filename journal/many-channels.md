@@ -26,7 +26,7 @@ In virtual time, on 72 relays (`cargo test -p splitmesh-lab --test sim a_batch_o
 | 8 Mbit/s, sent again after the recipient lost its disk | 3.8 s, 131 | 3.9 s, 134 |
 | 8 Mbit/s, 400 notes | 4.0 s, 323 | 4.1 s, 324 |
 
-On real processes the batch took 57 ms, against 51 on one channel, on the same busy cores.
+On real processes the batch took 35 ms either way, and 300 notes 96 ms against 80, on four busy cores. A letter beside 2,000 abandoned channels took 13 ms.
 
 ### What the first design missed
 
@@ -54,6 +54,7 @@ Sorting the streams at each step took a third of a test with 2,000 of them. Whil
 ## What is left
 
 - A sender's step walks all of a recipient's queues about ten times, so 2,000 abandoned channels cost each later message some CPU. Parking them outside that list was not built.
+- Each page of an idle sender's asks counts toward its pauses. With 2,000 channels it so learns of its recipient's lost disk only in minutes, or with its next mail.
 - Members store the next position of each channel in one row, which 2,000 channels make about 70 KB.
 - Each start of a sender makes new queues, so 4,096 can still be reached, and new named channels then wait. Cursors would have to be read from the store on demand.
 - [Held mail that holds up other channels](bugs/held-report-holds-up-other-channels.md) is of another kind: a mailbox must not learn the channels, so it has one line for them.

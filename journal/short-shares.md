@@ -73,7 +73,7 @@ changing for longer, so that was not tried.
 Seeds 98, 314 and 398 failed with the prototype. Here 98 and 314 do, and 398 passes; it is a test of isolation too, but the prototype's run was not traced. Of 400 further
 seeds that test isolation, 9 failed with short shares and 2 with full ones. There were two causes.
 
-**A first window hides a flood** (98, 314, and 5 of the 9). The first guess was that the bound had merely shrunk with the shares. But the victim's downlink had 22 to 29 s queued, against 2 to 9.
+**A first window hides a flood** (98, 314, and 5 of the 9). The first guess was that the bound had merely shrunk with the shares. But the victim's downlink had 15 to 29 s queued, against 2 to 9.
 In each, a stolen office floods a line of 0.4 Mbit/s just after first contacts have filled it with their first windows, of up to 8 s each. The victim
 mutes the junk only when it sees it, behind those. Full shares escape by accident: on these tiny fleets a large full plan cannot afford its reserve, so it may not leave on
 the recipient's card, and waits to hear the line's rate. With that condition taken out, all seven fail with full shares too, and none with a shorter wait. So it is

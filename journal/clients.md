@@ -33,3 +33,7 @@ A short run costs `consume` most, since its first six claims are small. A file o
 
 - A pool of threads would not take work while it closed, so notes could wait behind a large file. Workers are now plain threads, and one that leaves mail waiting starts another.
 - The benchmark passed an `AbortController` as the options, and hung. Spreading an object does not copy its getters.
+- An independent tester (a model) found [a lost message and two faults of timeouts](bugs/clients-null-key-and-timeouts.md).
+  These held in both languages, on real processes: TLS with and without `ca`, scoped and revoked tokens, a paused member, uploads and downloads that break several times, a full outbox, a revoked sender, damaged mail,
+  the cleaning of abandoned replies, a request that times out, and four requesters of both languages on one channel.
+- The check tried a wrong token at all members, which gives `unavailable` if one does not serve just then. It now tries the office of one machine.

@@ -60,3 +60,7 @@ A part's list reads plainly, and after 256 rows of other parts looks under each 
 ## Tests
 
 `tests/listing.rs` in the store counts the pages that a list reads, and compares every combination of filters with a full scan while stages change and spans are packed.
+
+An independent tester (a model) compared paged lists with each message's own state, on real processes, for every single filter and random combinations. None differed: with held mail, after a kill or a power cut, a zeroed root page of
+`summaries`, `history_index` or `inbox_by_sender`, a restore and an upgrade from 0.7, and at a member that was killed, damaged or replaced. Nor did 144 lists of the inbox by part, sender, channel and order.
+After an upgrade from 0.5 a token lacks the mail that 0.5 had packed, as it did before. Not tried so: `state=sending`, expiry and `key adopt`.

@@ -26,6 +26,7 @@ Ed25519 took 28 and 31% of the hub before, and 12 and 14% after, in runs made in
 
 A batch passes only if a random sum of its equations holds, and its coefficients are hashed from all of its contents. The key is still refused if it is weak.
 The key's holder can make a signature that passes in a batch and fails alone, by adding a point of small order. That forges nothing, and no second party checks a message's signature.
+An independent tester (a model) read the library: the coefficients also cover each `s`, which must be canonical, and take no randomness, so a train gets the same verdict at every member.
 
 ## Not built
 

@@ -34,3 +34,7 @@ A backlog is listed again in each round, which is held to a third of the time. A
 | --- | --- |
 | A thread for each office | It would also keep one very large file from holding up the others while it is read and handed over, which turns do not. It needs a pool, and a limit on uploads. |
 | Asking ever less often about an old file | An office that returns would have its files lie in `sending/` for that long. |
+
+## Tested
+
+An independent tester (a model) dropped 500 files for each of three offices, one of them away, and killed the folder's process 16 times and its office 4 times. Each office got each file once, in order.

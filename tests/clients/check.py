@@ -8,6 +8,7 @@ import json
 import os
 import re
 import select
+import socket
 import subprocess
 import sys
 import tempfile
@@ -19,6 +20,7 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from signal import SIGKILL
+from socketserver import ThreadingUnixStreamServer
 from subprocess import DEVNULL, PIPE
 from typing import Any
 from urllib.request import Request, urlopen
@@ -116,12 +118,32 @@ def impostor() -> Iterator[str]:
     assert set(heard) == {"HEAD"}, heard
 
 
+@contextmanager
+def bad_lines() -> Iterator[None]:
+    """`silent.sock` reads nothing, as a paused office. `slow.sock` accepts a message, at 5 MB a second at most."""
+
+    class Slow(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            left = int(self.headers["Content-Length"])
+            while left and (piece := self.rfile.read(min(left, 250_000))):
+                left -= len(piece)
+                time.sleep(0.05)
+            self.wfile.write(b'HTTP/1.0 202 Accepted\r\nContent-Length: 14\r\n\r\n{"id": "slow"}')
+
+    with socket.socket(socket.AF_UNIX) as silent, ThreadingUnixStreamServer("slow.sock", Slow) as slow:
+        silent.bind("silent.sock")
+        silent.listen()
+        threading.Thread(target=slow.serve_forever, daemon=True).start()
+        yield
+        slow.shutdown()
+
+
 def can_spare_one(office: Node, member: Node) -> bool:
     return bool(get(office, "/v1/status", member["api"])["group"]["failures_to_spare"])
 
 
 def try_among_kills(binary: Path, hq: Node, field: Node) -> None:
-    with ExitStack() as stack:
+    with bad_lines(), ExitStack() as stack:
         members = [member["api"] for member in hq["members"]]
         places = {"impostor": stack.enter_context(impostor()), "members": members, "hq": hq, "field": field}
         Path("places.json").write_text(json.dumps(places))

@@ -40,7 +40,7 @@ async function labelsAndRefusals() {
   assert.deepEqual(await Promise.all(refused.map(codeOf)), Array(3).fill("unknown_recipient"));
   assert.equal(await around[1], await around[3]);
   assert.equal(await codeOf(hq.send(FIELD, "y", { channel: "js-odd", key: `js-${FIELD}` })), "idempotency_conflict");
-  assert.equal(await codeOf(new Office(places.members, "wrong").send(FIELD, "")), "unauthorized");
+  assert.equal(await codeOf(new Office(places.field.api, "wrong").send(HQ, "")), "unauthorized");
   assert.equal(
     await codeOf(new Office({ socket: "no.sock" }, "any", { patienceS: 0.1 }).send(FIELD, "")),
     "unavailable",
@@ -54,6 +54,17 @@ async function labelsAndRefusals() {
     const { sender, subject, channel, filename, contentType, meta } = taken[n];
     assert.deepEqual([sender, subject, { channel, filename, contentType, meta }], [HQ, expected, odd]);
   }
+}
+
+async function noKeyIsNotAKey() {
+  const unset = { channel: "js-keys", key: null, meta: null };
+  assert.notEqual(await hq.send(FIELD, "x", unset), await hq.send(FIELD, "x", unset));
+}
+
+async function onlySilenceTimesOut() {
+  const send = (socket, options) => new Office({ socket }, "any", options).send(FIELD, Buffer.alloc(20_000_000));
+  assert.equal(await codeOf(send("silent.sock", { silenceS: 0.1, patienceS: 0 })), "unavailable");
+  assert.equal(await send("slow.sock", { silenceS: 2, patienceS: 200 }), "slow");
 }
 
 async function aFailureHoldsUpLaterMail() {
@@ -122,8 +133,8 @@ async function ask(words) {
   }
 }
 
-await Promise.all([labelsAndRefusals(), aFailureHoldsUpLaterMail()]);
-const slow = aSlowHandlerKeepsItsLease();
+await Promise.all([labelsAndRefusals(), noKeyIsNotAKey(), aFailureHoldsUpLaterMail()]);
+const slow = [aSlowHandlerKeepsItsLease(), onlySilenceTimesOut()];
 const streams = [new Stream(hq, FIELD, field), new Stream(field, HQ, hq)];
 const servers = [hq, field].map((office) => office.serve("js-calls", answer, { signal: drained.signal }));
 for await (const line of createInterface(process.stdin)) {
@@ -133,7 +144,7 @@ for await (const line of createInterface(process.stdin)) {
     isSending = false;
     for (const stream of streams) await stream.check();
     drained.abort();
-    await Promise.all([slow, ...servers]);
+    await Promise.all([...slow, ...servers]);
   }
   console.log(line);
 }

@@ -48,7 +48,7 @@ def labels_and_refusals() -> None:
     assert [code_of(it) for it in [*around[::2], hq.submit("nobody", file)]] == ["unknown_recipient"] * 3
     assert around[1].result() == around[3].result()
     assert code_of(hq.submit(FIELD, b"y", channel="py-odd", key="py-2")) == "idempotency_conflict"
-    assert code_of(Office(PLACES["members"], "wrong").submit(FIELD, b"")) == "unauthorized"
+    assert code_of(Office(PLACES["field"]["api"], "wrong").submit(HQ, b"")) == "unauthorized"
     assert code_of(Office(Path("no.sock"), "any", patience_s=0.1).submit(FIELD, b"")) == "unavailable"
     taken = take("py-odd", 4, Message.read)
     assert [it.id for it in taken] == [it.result() for it in [*sent, around[1]]]
@@ -56,6 +56,17 @@ def labels_and_refusals() -> None:
     for message, subject in zip(taken, subjects, strict=False):
         labels = message.sender, message.subject, message.filename, message.content_type, message.meta
         assert labels == (HQ, subject, odd["filename"], "text/csv", odd["meta"]), labels
+
+
+def no_key_is_not_a_key() -> None:
+    unset = json.loads('{"channel": "py-keys", "key": null, "meta": null}')
+    assert hq.send(FIELD, b"x", **unset) != hq.send(FIELD, b"x", **unset)
+
+
+def only_silence_times_out() -> None:
+    body = bytes(20_000_000)
+    assert code_of(Office(Path("silent.sock"), "any", silence_s=0.1, patience_s=0).submit(FIELD, body)) == "unavailable"
+    assert Office(Path("slow.sock"), "any", silence_s=2, patience_s=200).send(FIELD, body) == "slow"
 
 
 def a_failure_holds_up_later_mail() -> None:
@@ -129,9 +140,10 @@ def ask(words: bytes) -> None:
             assert (words, str(rejected)) == (b"", "empty " + "é" * 124), rejected
 
 
-for job in map(threads.submit, [labels_and_refusals, a_failure_holds_up_later_mail]):
+first = labels_and_refusals, no_key_is_not_a_key, a_failure_holds_up_later_mail
+for job in map(threads.submit, first):
     job.result()
-slow, drained = threads.submit(a_slow_handler_keeps_its_lease), Event()
+slow, drained = [threads.submit(it) for it in (a_slow_handler_keeps_its_lease, only_silence_times_out)], Event()
 streams = Stream(hq, FIELD, field), Stream(field, HQ, hq)
 servers = [threads.submit(office.serve, "py-calls", answer, stop=drained) for office in (hq, field)]
 for line in sys.stdin:
@@ -143,5 +155,5 @@ for line in sys.stdin:
         for stream in streams:
             stream.check()
         drained.set()
-        [job.result() for job in [slow, *servers]]
+        [job.result() for job in slow + servers]
     print(line, end="")

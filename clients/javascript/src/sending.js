@@ -40,7 +40,8 @@ class Outgoing {
    * @param {string} to @param {Body} body @param {Labels} labels
    * @param {(id: string) => void} accept @param {(error: unknown) => void} refuse
    */
-  constructor(to, body, { key = randomUUID(), meta = {}, ...labels }, accept, refuse) {
+  constructor(to, body, { key, meta, ...labels }, accept, refuse) {
+    key = String(key ?? randomUUID());
     if (typeof body !== "string" && !(body instanceof Uint8Array || body instanceof Blob)) {
       throw new TypeError("a body must be a string, bytes or a Blob");
     }
@@ -52,7 +53,7 @@ class Outgoing {
       refuse(error instanceof OfficeError ? new OfficeError(error.code, error.text, error.status, key) : error);
     /** @type {Record<string, string>} */
     this.headers = { "Idempotency-Key": key };
-    for (const [name, value] of Object.entries(meta)) this.headers[`Meta-${name}`] = String(value);
+    for (const [name, value] of Object.entries(meta ?? {})) this.headers[`Meta-${name}`] = String(value);
     if (Object.entries(this.headers).some(([name, value]) => /[^\w-]/.test(name) || /\p{Cc}/u.test(value))) {
       throw new TypeError("`key` and `meta` can have no control characters, and a name only a-z, 0-9, - and _");
     }

@@ -16,7 +16,15 @@ import { OfficeError, UNAVAILABLE } from "./errors.js";
  */
 
 const PASSING = [408, 502, 503, 504];
+const PIECE = 1 << 16;
 export const WAIT_S = 5;
+
+/** The timeout starts again with each write, so a slow line does not pass for silence. @param {Uint8Array | Blob} body */
+async function* inPieces(body) {
+  for await (const chunk of body instanceof Blob ? body.stream() : [body]) {
+    for (let at = 0; at < chunk.length; at += PIECE) yield chunk.subarray(at, at + PIECE);
+  }
+}
 
 export class Transport {
   #token;
@@ -75,10 +83,10 @@ export class Transport {
         // HTTP libraries write headers in Latin-1, and the office reads UTF-8.
         ...Object.fromEntries(Object.entries(headers).map(([name, it]) => [name, Buffer.from(it).toString("latin1")])),
         ...(json && { "content-type": "application/json" }),
-        ...(body instanceof Blob && { "content-length": String(body.size) }),
+        ...(body && { "content-length": String(body instanceof Blob ? body.size : body.length) }),
         authorization: `Bearer ${this.#token}`,
       },
-      body: body instanceof Blob ? Readable.from(body.stream()) : json ? JSON.stringify(json) : body,
+      body: body ? Readable.from(inPieces(body)) : json && JSON.stringify(json),
       headersTimeout: this.#silenceMs + ("wait_s" in query ? 1000 * WAIT_S : 0),
       bodyTimeout: this.#silenceMs,
       signal,

@@ -8,19 +8,22 @@ from http.client import HTTPResponse
 from pathlib import Path
 from urllib.parse import urlencode
 
-from urllib3 import HTTPConnectionPool, HTTPSConnectionPool
+from urllib3 import HTTPConnectionPool, HTTPSConnectionPool, Timeout
 from urllib3.connection import HTTPConnection
 from urllib3.util import parse_url
 
 from .errors import Error
 
 KEPT_OPEN = 64
+# Each write waits its turn at the interpreter, so small ones are slow beside a busy thread.
+WRITE_BYTES = 256 << 10
 
 
 def pool_for(address: str | Path, token: str, ca: str | Path | None) -> HTTPConnectionPool:
     class OverSocket(HTTPConnection):
         def connect(self) -> None:
             self.sock = sock = socket.socket(socket.AF_UNIX)
+            sock.settimeout(Timeout.resolve_default_timeout(self.timeout))
             sock.connect(str(address))
 
     class Proven(HTTPConnection):
@@ -32,8 +35,9 @@ def pool_for(address: str | Path, token: str, ca: str | Path | None) -> HTTPConn
     if url.scheme not in ("http", "https") or not url.host or url.auth or url.request_uri != "/":
         raise ValueError("an office's address must be http://HOST:PORT or https://HOST:PORT")
     if url.scheme == "https":
-        return HTTPSConnectionPool(url.host, url.port, maxsize=KEPT_OPEN, ca_certs=str(ca) if ca else None)
-    pool = HTTPConnectionPool(url.host, url.port, maxsize=KEPT_OPEN)
+        trusted = str(ca) if ca else None
+        return HTTPSConnectionPool(url.host, url.port, maxsize=KEPT_OPEN, blocksize=WRITE_BYTES, ca_certs=trusted)
+    pool = HTTPConnectionPool(url.host, url.port, maxsize=KEPT_OPEN, blocksize=WRITE_BYTES)
     pool.ConnectionCls = OverSocket if isinstance(address, Path) else Proven
     return pool
 

@@ -42,9 +42,10 @@ class Outgoing:
             raise FileNotFoundError(f"{body} is no regular file")
         if unknown := labels.keys() - Labels.__optional_keys__:
             raise TypeError(f"a message has no `{min(unknown)}`")
-        self.body, self.key, self.accepted = body, labels.get("key", secrets.token_hex(16)), Future[str]()
+        key = labels.get("key")
+        self.body, self.key, self.accepted = body, secrets.token_hex(16) if key is None else str(key), Future[str]()
         self.accepted.set_running_or_notify_cancel()
-        meta = labels.get("meta", {})
+        meta = labels.get("meta") or {}
         self.headers = {"Idempotency-Key": self.key} | {f"Meta-{name}": value for name, value in meta.items()}
         if any(":" in name or not fits_a_header(f"{name} {value}".rstrip()) for name, value in self.headers.items()):
             raise ValueError("`key` and `meta` can have no control characters, and a name in `meta` no colon")

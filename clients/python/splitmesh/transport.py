@@ -1,9 +1,9 @@
 """Repeats a request, at one member after another, until it is answered. So every request must be safe to repeat."""
 
+import io
 import json
 import time
 from collections.abc import Mapping, Sequence
-from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
@@ -83,9 +83,10 @@ def attempt(
     silence_s: float,
     streamed: bool,
 ) -> BaseHTTPResponse:
-    with body.open("rb") if isinstance(body, Path) else nullcontext(body) as content:
-        if isinstance(body, Path):
-            headers = headers | {"Content-Length": str(body.stat().st_size)}
+    # A stream is written in pieces. The timeout is for each write, so a slow line does not pass for silence.
+    with body.open("rb") if isinstance(body, Path) else io.BytesIO(body or b"") as content:
+        headers = headers | {"Content-Length": str(content.seek(0, io.SEEK_END))}
+        content.seek(0)
         return pool.urlopen(
             method, url, content, headers, retries=False, timeout=silence_s, preload_content=not streamed
         )

@@ -49,7 +49,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Ok(Body::Echo(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Findings(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Dispatch(sealed)) => assert!(sealed.open(&other_key).is_none()),
-        Ok(Body::Seek | Body::Absent | Body::OtherVersion | Body::Unknown) | Err(_) => {}
+        Ok(Body::Seek | Body::Absent | Body::OtherVersion | Body::Serving(_) | Body::Unknown) | Err(_) => {}
     }
 
     // The same bytes as the plain text of a control frame, as a stolen office could seal them.

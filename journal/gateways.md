@@ -66,3 +66,10 @@ With 240 links, 38 were still on the silent gateway after a minute, since small 
 - Each link thread had its own pace of logins. They now share one.
 
 The simulator has no sockets, and so no gateways. To it, their faults are silent and closed links, which it has. The choice of gateway does no I/O, and has tests of its own under virtual time.
+
+## What an independent tester (a model) tried
+
+With three Squids, an office started at once though one was silent, and mail waited 0.8 s at most when another fell silent.
+Its provider saw no other host and no look-up: not from `doctor`, a trial with a wrong password, or the going back. No log,
+status, report or metric had the password. Of 15 faulty settings, one quoted it, where the URL stood as a key. Two that
+lacked a scheme [went out in the clear](bugs/ways-off-the-gateways.md), and are now refused.

@@ -29,3 +29,7 @@ refused. A script shows relays and offices of 0.7 taking such a change.
 
 A replaced relay spreads its own enrolment as it starts, and a changed one need not restart. So the command tells the operator's
 running relays, by the roll call that the joining service uses. The relay signs only for the slot that its own roster gives it.
+
+An independent tester (a model) repeated steps 5 to 7 on a running network, and `add`, `change` and `replace` with `--through`.
+An old line brought back no revoked office, and undid no change. But an old `add` does enrol a stopped relay whose slot was
+vacated, and the guide now says so.

@@ -105,6 +105,25 @@ All of these went as the guide says:
 
 The fuzz target ran 472,000 inputs in 151 s, and found nothing.
 
+## What an independent tester (a model) tried
+
+From the guides alone: 100 offices and 48 relays of 0.7 were upgraded in a random order under 10 notes a second, 20 more joined
+by a spreadsheet, and all were set. No note was lost, altered or read twice, and the longest wait was 1.9 s. The fleet view showed
+118 offices as applied within 28 s, and the last two once they were upgraded. It named a stopped recipient after 36 s. Eight
+of 2,896 notes were marked `redelivered`, as a restart marks what is in the inbox.
+
+[Four faults](bugs/ways-off-the-gateways.md) came of trying to break it. These held, each once on real processes:
+
+- A passphrase from a terminal, through four restarts. A mailbox that held 3 MB, given an outbox of one message. An upload
+  of 120 MiB, which resumed. No token was suspended.
+- A full disk before the offer, before the restart and in the trial, also with a dead proxy or a kill. All relays paused in a trial.
+- 1 MB of memory and an outbox of one message, with 30 MiB waiting. A spent budget, and rates of 16 kbit/s behind a backlog. Each
+  could be undone from headquarters, but an observer that had given itself 16 kbit/s took over a minute for one offer.
+- Three members with a dead proxy went back in turn, in 150 s. Mail waited 4.9 s at most. One was killed in another trial.
+- A line of 64 kbit/s with 96 links passed its trial, and could not send for the first 30 s.
+
+Power cuts, systemd and two observers were not tried.
+
 ## Not done
 
 The simulator has no API and no folder, so none of this runs in it. The office's state has a seeded test of orders and

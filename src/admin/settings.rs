@@ -85,7 +85,7 @@ fn audiences(args: &Args, roster: &Roster) -> Result<BTreeSet<Audience>> {
 
 fn sign(signatory: &Signatory, earlier: &Sheets, audience: &Audience, values: &Values) -> Sheet {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let signed_at = now_s.max(earlier.get(audience).map_or(0, |sheet| sheet.signed_at.saturating_add(1)));
+    let signed_at = earlier.next_date(audience, &signatory.roster, now_s);
     Sheet::sign(&signatory.identity, &signatory.roster, audience.clone(), signed_at, values)
 }
 

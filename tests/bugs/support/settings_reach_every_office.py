@@ -45,6 +45,8 @@ def test():
     as_printed("field.toml --office DIR --group east")
     Path("field.toml").write_text("memory_mb = 20\noutbox_messages = 5000")
     as_printed("field.toml --office DIR --all")
+    # It restarts too, which would cut off the commands below.
+    await_memory(hq, 40)
     await_memory(goma, 64)
     await_state(hq, goma, "applied")
     values = {it["key"]: it["from"] for it in ask(hq, "status", goma).answer["settings"]["values"]}

@@ -174,20 +174,23 @@ impl Central {
         Ok(new)
     }
 
-    /// A bare link can mark an office's staff. So it takes a word as particular as the one that gave the gateways.
+    /// A bare link can mark an office's staff. So it takes a word as particular as the one that gave the gateways, and
+    /// no older: a change of groups or a replay can bring up one that was never meant to end them.
     fn check_leaving_gateways(&self, sheets: &Sheets) -> Result<()> {
-        let narrowness = |sheets: &Sheets| {
-            sheets.decide(&self.local).get("proxy").map(|(_, audience)| match audience {
+        let word_on_proxy = |sheets: &Sheets| {
+            let sheet = sheets.get(sheets.decide(&self.local).get("proxy")?.1)?;
+            let narrowness: usize = match sheet.audience {
                 Audience::All => 0,
                 Audience::Group(_) => 1,
                 Audience::Office(_) => 2,
-            })
+            };
+            Some((narrowness, (sheet.epoch, sheet.signed_at)))
         };
-        let needed = narrowness(self.kept.running()).unwrap_or(2);
+        let (needed, given_at) = word_on_proxy(self.kept.running()).unwrap_or((2, (0, 0)));
         let options = ["--all, --group or --for", "--group or --for", "--for"][needed];
         ensure!(
-            narrowness(sheets) >= Some(needed),
-            "they would take this office off its gateways. If that is meant, set `proxy` with {options}"
+            word_on_proxy(sheets).is_some_and(|(narrowness, signed_at)| narrowness >= needed && signed_at >= given_at),
+            "they would take this office off its gateways. If that is meant, sign `proxy` anew with {options}"
         );
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! What the delegate signs. Each audience has one sheet, so that an office sees no other's gateways or passwords.
 
 use super::Values;
+use crate::net::ProxySetting;
 use crate::settings::OfficeSettings;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,16 @@ impl Sheet {
     pub fn values(&self) -> Result<Values> {
         Values::parse(&self.text)
     }
+
+    /// Those that count at an office with these settings. Its own gateways may have come after this sheet, so the
+    /// check of an offer cannot guard them.
+    fn values_at(&self, local: &OfficeSettings) -> Result<Values> {
+        let values = self.values()?.without(&local.keep_local);
+        let is_wide = !matches!(self.audience, Audience::Office(_));
+        let is_overruled =
+            is_wide && values.bares_links() && local.proxy.as_ref().is_some_and(ProxySetting::is_covered);
+        Ok(if is_overruled { values.without(&["proxy".into()]) } else { values })
+    }
 }
 
 /// The latest sheet of each audience, all by one key: the first that a new key signs ends those of the old one.
@@ -122,6 +133,12 @@ impl Sheets {
         self.iter().map(|sheet| sheet.signed_at).max()
     }
 
+    /// When to date that audience's next sheet. A retired key's dates do not count, since a thief may have chosen them.
+    pub fn next_date(&self, audience: &Audience, roster: &Roster, now_s: u64) -> u64 {
+        let last = self.get(audience).filter(|_| self.are_of_present_key(roster));
+        now_s.max(last.map_or(0, |sheet| sheet.signed_at.saturating_add(1)))
+    }
+
     fn lacks(&self, sheet: &Sheet) -> bool {
         self.epoch() <= Some(sheet.epoch) && self.get(&sheet.audience).is_none_or(|held| held.words() < sheet.words())
     }
@@ -162,14 +179,14 @@ impl Sheets {
     }
 
     pub fn over(&self, local: &OfficeSettings) -> Result<OfficeSettings> {
-        self.iter().try_fold(local.clone(), |below, sheet| sheet.values()?.over(&below))
+        self.iter().try_fold(local.clone(), |below, sheet| sheet.values_at(local)?.over(&below))
     }
 
     /// Each key that they decide at an office with these settings, with its value as people may see it, and whose it is.
     pub fn decide(&self, local: &OfficeSettings) -> BTreeMap<String, (String, &Audience)> {
         let mut decided = BTreeMap::new();
         for sheet in self.iter() {
-            let values = sheet.values().unwrap_or_default().without(&local.keep_local);
+            let values = sheet.values_at(local).unwrap_or_default();
             decided.retain(|key: &String, _| !values.decides(key));
             decided.extend(values.shown().into_iter().map(|(key, value)| (key, (value, &sheet.audience))));
         }

@@ -1,6 +1,7 @@
 //! What headquarters may set, and how that is laid over an office's own settings.
 
 use crate::folder::read_text;
+use crate::net::ProxySetting;
 use crate::settings::{OfficeSettings, Settings, without_values};
 use anyhow::{Context, Result, anyhow, ensure};
 use splitmesh_roster::Roster;
@@ -98,6 +99,11 @@ impl Values {
 
     pub(super) fn decides(&self, key: &str) -> bool {
         self.0.contains_key(first_of_pair(key))
+    }
+
+    /// Whether it sets `proxy` to anything but `https://` gateways.
+    pub(super) fn bares_links(&self) -> bool {
+        self.0.get("proxy").is_some_and(|proxy| !proxy.clone().try_into().is_ok_and(|it: ProxySetting| it.is_covered()))
     }
 
     pub(super) fn without(mut self, kept: &[String]) -> Self {

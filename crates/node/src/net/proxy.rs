@@ -38,20 +38,36 @@ impl ProxySetting {
         self.gateways().map(drop)
     }
 
+    /// Whether it names `https://` gateways.
+    pub fn is_covered(&self) -> bool {
+        self.gateways().is_ok_and(|gateways| gateways.iter().any(|it| it.name.is_some()))
+    }
+
     fn gateways(&self) -> Result<Vec<Gateway>> {
         let parse = || match self {
             Self::One(word) if word == "none" => Ok(Vec::new()),
-            Self::One(url) => Ok(vec![Gateway::parse(url)?]),
+            Self::One(url) => Ok(vec![parse_written(url)?]),
             Self::List(urls) => parse_list(urls),
         };
         parse().context("cannot use `proxy`")
     }
 }
 
+/// With no scheme it is a plain proxy, as in the environment. A slip must not send a gateway's login in the clear.
+fn parse_written(url: &str) -> Result<Gateway> {
+    let (gateway, text) = (Gateway::parse(url)?, url.trim().trim_end_matches('/').to_ascii_lowercase());
+    let has_plain_port = text.ends_with(&gateway.address.to_ascii_lowercase()) && !text.ends_with(":443");
+    ensure!(
+        text.contains("://") || has_plain_port && !text.starts_with("https"),
+        "begin it with https:// for a gateway, or with http:// for a proxy that hides nothing"
+    );
+    Ok(gateway)
+}
+
 fn parse_list(urls: &[String]) -> Result<Vec<Gateway>> {
     ensure!((1..=MOST_GATEWAYS).contains(&urls.len()), "a list has 1 to {MOST_GATEWAYS} gateways");
     ensure!(urls.iter().all(|url| url != "none"), "\"none\" cannot be in a list");
-    let parse = |(index, url): (usize, &String)| Gateway::parse(url).with_context(|| format!("gateway {}", index + 1));
+    let parse = |(index, url): (usize, &String)| parse_written(url).with_context(|| format!("gateway {}", index + 1));
     let gateways: Vec<_> = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
     ensure!(
         gateways.iter().all(|it| it.name.is_some() == gateways[0].name.is_some()),
@@ -225,13 +241,25 @@ mod tests {
     }
 
     #[test]
+    fn a_slip_in_a_gateways_scheme_makes_no_plain_proxy() {
+        let check = |url: &str| ProxySetting::One(url.into()).check().map_err(|error| format!("{error:#}"));
+        for url in ["https:/u:secret@a:8443", "HTTPS//u:secret@a:8443", "u:secret@a:443", "u:secret@a", "a"] {
+            let said = check(url).unwrap_err();
+            assert!(said.contains("begin it with https://") && !said.contains("secret"), "{said}");
+        }
+        for url in ["u:secret@Gate:3128/", "gate:80", "http://gate:443"] {
+            check(url).unwrap();
+        }
+    }
+
+    #[test]
     fn a_list_that_would_mislead_is_refused_without_showing_a_password() {
         let nine = Vec::from_iter((0..9).map(|number| format!("https://gate{number}")));
         let lists: [(&[&str], &str); 7] = [
             (&[], "1 to 8"),
             (&Vec::from_iter(nine.iter().map(String::as_str)), "1 to 8"),
             (&["https://u:secret@a", "none"], "none"),
-            (&["https://u:secret@a", "u:secret@b"], "all gateways are https://"),
+            (&["https://u:secret@a", "u:secret@b:3128"], "all gateways are https://"),
             (&["https://u:secret@a", "https://A:443"], "twice"),
             (&["https://a", "https://u:secret@"], "gateway 2"),
             (&["https://u:secret@a, https://u:secret@b"], "apart"),

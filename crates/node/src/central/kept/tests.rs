@@ -198,6 +198,62 @@ fn an_office_leaves_its_gateways_only_on_a_word_as_narrow_as_the_one_that_gave_t
     assert_eq!(rig.apply(&[&none]).proxy_ca_text, None);
 }
 
+fn with_gateway() -> String {
+    format!("proxy = \"https://a\"\nproxy_ca = {}", toml::Value::from(include_str!("gateway.pem")))
+}
+
+#[test]
+fn a_word_from_before_its_gateways_does_not_end_them() {
+    let mut rig = Rig::new("");
+    rig.set_groups(&["east"]);
+    let west = rig.sign(Audience::group("west"), "proxy = \"http://firewall\"");
+    let replayed = rig.sign(Audience::Office(OWN), "proxy = \"none\"");
+    let east = rig.sign(Audience::group("east"), &with_gateway());
+    rig.apply(&[&east]);
+    rig.set_groups(&["west"]);
+    for old in [&west, &replayed] {
+        assert_eq!(rig.take(&[old]).unwrap(), Stage::Refused, "{old:?}");
+    }
+    let meant = rig.sign(Audience::Office(OWN), "proxy = \"none\"");
+    assert_eq!(rig.apply(&[&meant]).proxy.unwrap().to_string(), "none");
+}
+
+#[test]
+fn its_own_gateways_yield_to_no_wider_word_whichever_came_first() {
+    let mut rig = Rig::new("");
+    let proxy = |settings: OfficeSettings| settings.proxy.unwrap().to_string();
+    let all = rig.sign(Audience::All, "proxy = \"none\"\nmemory_mb = 7");
+    rig.apply(&[&all]);
+    std::fs::write(rig.dir.path().join("own.pem"), include_str!("gateway.pem")).unwrap();
+    std::fs::write(rig.dir.path().join("settings.toml"), "proxy = \"https://own\"\nproxy_ca = \"own.pem\"").unwrap();
+    rig.restart();
+    assert_eq!((proxy(rig.central.settings().unwrap()), rig.memory_mb()), ("https://own:443".into(), 7));
+    assert!(!rig.central.values().contains_key("proxy"));
+
+    for (audience, text, expected) in [
+        (Audience::All, &*with_gateway(), "https://a:443"),
+        (Audience::All, "proxy = \"http://firewall\"", "https://own:443"),
+        (Audience::Office(OWN), "proxy = \"none\"", "none"),
+    ] {
+        let sheet = rig.sign(audience, text);
+        assert_eq!(proxy(rig.apply(&[&sheet])), expected);
+    }
+}
+
+#[test]
+fn a_thiefs_date_does_not_outlast_his_key() {
+    let mut rig = Rig::new("");
+    rig.clock = u64::MAX - 1;
+    let mut book = Sheets::from(vec![rig.sign(Audience::All, "memory_mb = 9")]);
+    rig.net.rotate_delegate(Undoing { stolen_since: None, named: &[], is_all_but_named: false }).unwrap();
+    for memory_mb in [8, 7] {
+        rig.clock = book.next_date(&Audience::All, &rig.net.roster, 100) - 1;
+        let sheet = rig.sign(Audience::All, &format!("memory_mb = {memory_mb}"));
+        assert_eq!(rig.apply(&[&sheet]).memory_mb, memory_mb);
+        book = book.with([sheet]);
+    }
+}
+
 #[test]
 fn a_file_as_people_save_it_reads_the_same_or_the_message_names_the_cause() {
     let dir = tempfile::tempdir().unwrap();

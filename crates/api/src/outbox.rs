@@ -9,7 +9,7 @@ mod batch_key;
 pub mod bulletins;
 pub mod bundles;
 pub(crate) mod excess;
-mod exposure;
+pub mod exposure;
 pub mod messages;
 pub mod old_files;
 pub mod room;

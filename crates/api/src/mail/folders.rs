@@ -17,6 +17,7 @@ use futures_util::future::try_join_all;
 use serde::Deserialize;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{OfficeId, Roster};
+use splitmesh_sharing::SharingKind;
 use std::sync::Arc;
 
 const PAGE: usize = 50;
@@ -133,5 +134,13 @@ pub async fn find(mail: &Arc<Mail>, access: &Access, ids: &[String], must_be_who
 
 pub async fn show(State(mail): MailApp, access: Access, Named(id): Named<String>) -> Result<Json<Item>> {
     let found = find(&mail, &access, &[id], false).await?;
-    items(&mail, access, found).await?.pop().map(Json).ok_or_else(unknown)
+    let collected = Vec::from_iter(found.iter().flat_map(|(_, messages)| messages).copied());
+    let mut item = items(&mail, access, found).await?.pop().ok_or_else(unknown)?;
+    if let Some(exposure) = item.exposure.as_mut().filter(|it| it.kind != Some(SharingKind::Short))
+        && mail.api.office.roster().has_allowed_short()
+        && mail.aside(move |mail, _| sent::any_went_short(mail, &collected)).await?
+    {
+        exposure.kind = Some(SharingKind::Short);
+    }
+    Ok(Json(item))
 }

@@ -7,12 +7,13 @@ use super::state::Mail;
 use super::view::{Attachment, Delivery, Item, Kind};
 use crate::access::Access;
 use crate::error::Result;
+use crate::outbox::exposure;
 use crate::outbox::messages::views;
-use crate::types::{Code, Message, State};
+use crate::types::{Code, ExposureView, Message, State};
 use splitmesh_node::runtime::Handle;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Progress, Reason};
-use splitmesh_sharing::Priority;
+use splitmesh_sharing::{Priority, SharingKind};
 use splitmesh_store::SentRow;
 use splitmesh_store::wait_for;
 use std::collections::BTreeSet;
@@ -177,6 +178,17 @@ fn recipients(
     Ok(recipients)
 }
 
+/// For a letter's collected messages, which [`letter`] leaves unread.
+pub fn any_went_short(mail: &Mail, messages: &[MessageId]) -> Result<bool> {
+    for id in messages {
+        let Some(row) = mail.api.office.reader().sent(*id)? else { continue };
+        if exposure::of_message(&mail.api, &row)?.is_some_and(|it| it.kind == Some(SharingKind::Short)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// The lowest speaks for the letter, which has not failed while any of its messages may yet arrive.
 fn rank(message: &Message) -> u8 {
     match message.state {
@@ -212,7 +224,9 @@ impl Unfinished {
         if !item.removed && (item.failed || all.iter().any(is_open) || recipients.iter().any(is_unfinished)) {
             item.erased_at_ms = None;
         }
-        item.exposure = all.iter().find_map(|message| message.exposure.clone());
+        let exposures = || all.iter().filter_map(|message| message.exposure.as_ref());
+        let kind = exposures().filter_map(|it| it.kind).max();
+        item.exposure = exposures().next().map(|first| ExposureView { kind, ..first.clone() });
         let mut all = all.as_slice();
         for (to, recipient) in item.offices.iter().zip(&recipients) {
             let own = all.split_off(..recipient.rows.len()).unwrap_or_default();

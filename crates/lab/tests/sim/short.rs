@@ -125,15 +125,10 @@ fn explore(seed: u64) -> Findings {
     explore_with(Options::new(seed).sharing(Short)).unwrap()
 }
 
-/// Those that test isolation are left out. One in 70 of them meets the open bug of a thief who floods a thin line.
-fn seeds() -> impl Iterator<Item = u64> {
-    (0..48).filter(|seed| seed % 6 != 2)
-}
-
 #[test]
 fn explored_seeds_keep_every_promise() {
     let mut total = Findings::default();
-    seeds().for_each(|seed| total.add(explore(seed)));
+    (0..48).for_each(|seed| total.add(explore(seed)));
     assert!(total.breaches.is_empty(), "{:#?}", total.breaches);
     assert!(["short sharing", "rescue", "share sent again"].iter().all(|case| total.counts.contains_key(case)));
 }
@@ -142,6 +137,6 @@ fn explored_seeds_keep_every_promise() {
 fn planted_bugs_are_caught() {
     for (bug, promise) in [(Bug::ShortOutlivesPolicy, Promise::NeverWeaker), (Bug::KeyUsedTwice, Promise::Secrecy)] {
         plant(Some(bug));
-        assert!(seeds().any(|seed| explore(seed).breaches.iter().any(|(_, it)| it.promise == promise)), "{bug:?}");
+        assert!((0..48).any(|seed| explore(seed).breaches.iter().any(|(_, it)| it.promise == promise)), "{bug:?}");
     }
 }

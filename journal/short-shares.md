@@ -82,3 +82,20 @@ One more seed, 794, waits as long with either kind, and only its bound shrank.
 
 **The checker counted a jammer's pongs** (356, and 3 of the 9). It took pongs for the office's pings, and an `EarlyPong` jammer sends 250 a second unasked. It now counts the pings that reach relays,
 and still catches the planted `PingsAreFree`.
+
+## What an independent tester (a model) tried
+
+**The argument held.** Basis polynomial `j` has degree `j`, so the rows below the key span all lower degrees, and any `z + k - 1` values are uniform. Copies of a share add no
+point. Each message of a train and each patch draws its own key, which is bound to its payload, and short shares take no stock. The page understated three things:
+`k` is 1 at 32 KB too, a coalition that breaks AES reads nearly all, and mail that was accepted under full shares can still go short.
+
+**Real processes.** In each of two runs, twelve tapped relays and six of 0.7 served three members, a mailbox, its office, a slow office and one of 0.7. The first run had 770 messages.
+The policy changed six times a run, with bulletins, kills of one member and of all, and a folder put back with its old charter.
+All mail arrived whole and in order. From 1.5 s after the running offices had a return to full shares, the taps saw no short share, nor ever one to or from 0.7, nor a key twice. The audit and `exposure`
+had each tapped sharing's kind, but for those on the disk that was lost. A successor on 0.7 got its mail by a full rescue. No memory image was resumed.
+
+**Two things broke.** [The page](bugs/page-hides-short-shares.md) judged a letter by its first message. And 0.7 takes an unknown codec for a bad tag. If an office goes back
+to it under its own key, the short shares on their way are a flood, and it mutes their lanes for up to 64 s. The sender cannot know in time, so that stays a known issue.
+
+**The explorer.** Of about 940 seeds that test isolation, 10 broke the bound on a wait with short shares, and 4 others with full ones. All have a thief and a line of 0.4 Mbit/s.
+The longest waits were 35 s and 74 s. So it is the same bug, met over twice as often. The test's own seeds of that kind pass, and it now runs them.

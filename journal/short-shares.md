@@ -92,7 +92,8 @@ point. Each message of a train and each patch draws its own key, which is bound 
 **Real processes.** In each of two runs, twelve tapped relays and six of 0.7 served three members, a mailbox, its office, a slow office and one of 0.7. The first run had 770 messages.
 The policy changed six times a run, with bulletins, kills of one member and of all, and a folder put back with its old charter.
 All mail arrived whole and in order. From 1.5 s after the running offices had a return to full shares, the taps saw no short share, nor ever one to or from 0.7, nor a key twice. The audit and `exposure`
-had each tapped sharing's kind, but for those on the disk that was lost. A successor on 0.7 got its mail by a full rescue. No memory image was resumed.
+had each tapped sharing's kind, but for those on the disk that was lost. A successor on 0.7 got its mail by a full rescue.
+Files of 20 MiB arrived across a change either way, and one message of 7 MiB after its relays were killed, with the kinds that the taps saw. No memory image was resumed.
 
 **Two things broke.** [The page](bugs/page-hides-short-shares.md) judged a letter by its first message. And 0.7 takes an unknown codec for a bad tag. If an office goes back
 to it under its own key, the short shares on their way are a flood, and it mutes their lanes for up to 64 s. The sender cannot know in time, so that stays a known issue.

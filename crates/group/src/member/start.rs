@@ -333,7 +333,8 @@ fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
         ballot = Ballot { term: Term { era, count: 0 }, member: process.me };
         witnesses = answers.iter().map(|answer| answer.process).collect();
     }
-    tracing::debug!(member = process.me, ?ballot, ?floor, is_in_doubt, "enough voters have answered");
+    tracing::info!(member = process.me, is_in_doubt, "enough voters have answered");
+    tracing::debug!(member = process.me, ?ballot, ?floor, "it starts from");
     let mut standing = process.standing.lock();
     standing.floor = floor.filter(|_| !is_planted(Bug::VoteFromOldDisk));
     standing.witnesses = (ballot.term.era, witnesses);

@@ -8,7 +8,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Lines of the nodes' logs that show what the faults have reached.
-const COUNTED: [&str; 7] = [
+const COUNTED: [&str; 8] = [
     "has a bad page",
     "copies it afresh",
     DIFFERS,
@@ -16,7 +16,9 @@ const COUNTED: [&str; 7] = [
     "tries a new start",
     "lacks copies",
     "entry of the later kind",
+    HAS_POLLED,
 ];
+pub const HAS_POLLED: &str = "enough voters have answered";
 const UNREADABLE: &str = "an entry that this version cannot read";
 const DIFFERS: &str = "differs from the majority";
 
@@ -97,6 +99,10 @@ impl Checker {
 
     pub fn count(&mut self, what: impl Into<String>) {
         *self.counts.entry(what.into()).or_default() += 1;
+    }
+
+    pub fn times_logged(&self, words: &str) -> u64 {
+        self.counts.get(&format!("log: {words}")).copied().unwrap_or(0)
     }
 
     pub fn on_log_line(&mut self, line: &str) {

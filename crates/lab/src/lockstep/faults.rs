@@ -1,5 +1,6 @@
 //! Draws faults, and undoes them. They overlap, and never cost more disks than the office tolerates.
 
+use super::checker::HAS_POLLED;
 use super::images::{Image, read_image, write_image};
 use super::network::{FIELD, Network, Office, RELAYS};
 use clap::ValueEnum;
@@ -76,6 +77,7 @@ pub struct Nemesis {
     /// A member is here once for each fault that has cost it data which it may not have back yet.
     weak: RefCell<Vec<Machine>>,
     is_replacing: Cell<bool>,
+    is_ambushing: Cell<bool>,
     has_upgraded: Cell<bool>,
 }
 
@@ -88,6 +90,7 @@ impl Nemesis {
                 old_disks: Default::default(),
                 weak: Default::default(),
                 is_replacing: false.into(),
+                is_ambushing: false.into(),
                 has_upgraded: false.into(),
             },
             network.world.rng(),
@@ -168,7 +171,12 @@ impl Nemesis {
                     self.until_mended(member).await;
                 }
             }
-            Fault::Ambush => self.ambush(leader.unwrap_or(member)).await?,
+            // The cuts of a second would keep the first one's victim from polling.
+            Fault::Ambush if self.is_ambushing.replace(true) => {}
+            Fault::Ambush => {
+                self.ambush(leader.unwrap_or(member)).await?;
+                self.is_ambushing.set(false);
+            }
             // Nothing shows when such damage has all been found, so the member stays weak.
             Fault::BadPages => {
                 let member = if self.weaken(member) { Some(member) } else { self.weaken_further() };
@@ -372,7 +380,10 @@ impl Nemesis {
             is_swapped = self.swap_disk(*victim, &image);
             network.start(*victim);
             // It has to hear from the leader, but not to catch up.
-            network.pause(300).await;
+            world.within(Duration::from_secs(2), self.until_one_has_polled()).await;
+            if world.rng().u8(..3) == 0 {
+                network.pause(200).await;
+            }
             world.cut(&both_ways(&[leader], ahead), world.sleep(Duration::from_secs(6))).await;
         };
         world.cut(&both_ways(&[leader], behind), plot).await;
@@ -380,6 +391,17 @@ impl Nemesis {
             self.until_mended(*victim).await;
         }
         Ok(())
+    }
+
+    async fn until_one_has_polled(&self) {
+        let polls = || {
+            self.network.read_log();
+            self.network.checker().times_logged(HAS_POLLED)
+        };
+        let before = polls();
+        while polls() == before {
+            self.network.world.sleep(Duration::from_millis(1)).await;
+        }
     }
 
     /// A start checks the pages, and catching up takes them into the cache. A cut holds the member between the two.

@@ -42,10 +42,16 @@ A member asked the leader, and that asked the voters. Now the member asks the le
 | The voter serves | Its earlier process may have applied more | yes |
 | It follows the same leader, by the vote that it has saved | A later leader may have changed the voters | yes |
 | No answerer has met another process of it | It may be a frozen twin | yes |
-| The leader is among them, and knows the same voters | Other voters may have confirmed more | no |
-| The result is an entry of this leader, and past the last change of voters | The same, and an era may have replaced entries | no |
+| The leader is among them, and knows the same voters | Other voters may have confirmed more | no, only a test of the rule |
+| The result is an entry of this leader, and past the last change of voters | The same, and an era may have replaced entries | the same |
 
 The second reader's attempt to refute it added one thing: the first draft took the leader's word for who is a twin, the leader included. Otherwise, or if answers are late, the leader names the committed index as before.
+
+An independent tester (a model) found no stale read on real processes, with `by_hand/stale_reads_in_chaos.py`: 100 s each with four and with six members that were paused, cut off, slowed and killed, and whose `tolerate` changed.
+With six, each of four checks was answered about 5,100 times: collected mail, a new message's state, a repeat and a revoked token. That script has no twins, and no planted bug has shown how sharp it is.
+
+**These changes nearly blinded one of lockstep's tests.** It first caught a vote from an old disk at seed 52 of 100. Its ambushes overlapped, so that one's cuts kept another's victim from polling, and the last cut came at a random time.
+Now one runs at a time, and cuts as the victim logs that it has polled. Seven of the first eight seeds catch the bug, and the other was stopped after 100 s.
 
 ## Where a commit's time goes
 

@@ -80,6 +80,10 @@ No later version exists. So a build for the tests becomes one if its folder has 
 
 Twelve seeds of lockstep mixed the upgrade with kills, power cuts, pauses, replacements and old or empty disks, with no breach. One run on real processes took three members from the release build to the later one under load.
 All 2,790 messages were read once and in order. A member that was then put back exited with its advice, and served again with the later build.
+An independent tester (a model) took three real members back and forth under load, by stops, kills and erased disks, so that each version copied the other's store. The edition rose only with the last, and no send took over 0.2 s.
+An earlier program then exited after a stop, a kill and an erased disk alike. All 147 messages were read once and in order, in one incarnation.
+Of 550 further seeds of the group's simulator, one failed, with no wrong answer: in 4,000,007,083 the members are still catching up 40 s after the faults. Its toy replicas go on lagging
+at up to 25 ms an entry, under a load that does not give way. By its log that is overload and no stall, but the seed was not run without the lag.
 
 **Not tested:** a later format of the store. A member's must change only with the edition, and nothing does that yet, so the crate refuses to compile if the format rises. Whoever writes format 9 must write that step.
 Nothing notices a change of an outcome that forgets to raise the edition, until two releases can be run side by side. Members would then differ, and stop or copy each other, as R25 has it.

@@ -13,4 +13,7 @@ The run kept no log of entries, so this was inferred. The message was the first 
 
 **Fix.** The proposer's own thread lets them pass, from one queue. A plain office always did so in order.
 
-**Test.** `entries_that_are_stuck_together_settle_in_their_order_since_any_other_fails_mail_that_was_read`, which applies them in both orders. It was not reproduced on real processes.
+**Test.** `entries_that_are_stuck_together_settle_in_their_order_since_any_other_fails_mail_that_was_read`, which applies them in both orders.
+
+**On real processes.** An independent tester (a model) then reproduced it, with `by_hand/stuck_settlements_fail_read_mail.py`. The members' `bodies` hang under a delivery, and all stall as the timers end.
+Before the fix, two of three collected messages read `superseded` in each of 6 runs. With it, none did in 6 runs of six rounds.

@@ -109,8 +109,12 @@ async fn applied_by_any_of_a_majority(process: &Process, leader: Ballot) -> Opti
             _ => {}
         }
     }
-    // Earlier leaders and earlier voters may have confirmed entries by other majorities, so it must lie beyond those.
-    let applied = heard.into_values().map(|witness| witness.applied).max();
+    furthest(&heard, leader, &voters)
+}
+
+/// Earlier leaders and earlier voters may have confirmed entries by other majorities, so it must lie beyond those.
+fn furthest(heard: &BTreeMap<MemberId, Witness>, leader: Ballot, voters: &Membership) -> Option<LogId> {
+    let applied = heard.values().map(|witness| witness.applied).max();
     applied.filter(|applied| applied.leader == leader && voters.id <= Some(*applied))
 }
 
@@ -142,4 +146,51 @@ pub async fn confirm_lead(process: &Process) -> Option<LogId> {
     // Followers may have confirmed all that this member has synced, before their acknowledgements reach it.
     let synced = *process.log.synced.borrow();
     Some((*linearizer.read_log_id().log_id()).into()).max(synced)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::agreed::entry::{Era, Term};
+
+    const ERA: Era = Era { rank: 1, incarnation: 1, latest_loss: None };
+    const EARLIER: Ballot = Ballot { term: Term { era: ERA, count: 1 }, member: 3 };
+    const LEADER: Ballot = Ballot { term: Term { era: ERA, count: 2 }, member: 1 };
+
+    fn entry(leader: Ballot, index: u64) -> LogId {
+        LogId { leader, index }
+    }
+
+    fn three_voters(since: LogId) -> Membership {
+        Membership { id: Some(since), voters: vec![[1, 2, 3].into()], ..Membership::default() }
+    }
+
+    /// Each is a voter, with the latest membership in its log and the last entry that it has applied.
+    fn heard(answers: [(MemberId, LogId, LogId); 2]) -> BTreeMap<MemberId, Witness> {
+        let witness = |(voter, membership, applied)| {
+            let processes = [(voter, u64::from(voter))].into();
+            (voter, Witness { leader: LEADER, membership: Some(membership), applied, processes })
+        };
+        answers.map(witness).into()
+    }
+
+    #[test]
+    fn a_majority_is_enough_only_with_a_leader_that_knows_of_no_later_voters() {
+        let [known, later, applied] = [5, 8, 9].map(|index| entry(LEADER, index));
+        let suffice = |answers| are_enough(&heard(answers), LEADER, &three_voters(known));
+        assert!(suffice([(1, known, applied), (2, known, applied)]));
+        assert!(!suffice([(1, later, applied), (2, known, known)]));
+        assert!(!suffice([(2, known, applied), (3, known, applied)]));
+    }
+
+    #[test]
+    fn what_was_applied_bounds_a_read_only_past_the_last_change_of_leader_and_of_voters() {
+        let bound =
+            |since, one, two| furthest(&heard([(1, since, one), (2, since, two)]), LEADER, &three_voters(since));
+        let [before, change, after] = [7, 8, 9].map(|index| entry(LEADER, index));
+        assert_eq!(bound(change, before, after), Some(after));
+        assert_eq!(bound(change, change, before), Some(change));
+        assert_eq!(bound(change, before, before), None);
+        assert_eq!(bound(entry(EARLIER, 2), entry(EARLIER, 4), entry(EARLIER, 5)), None);
+    }
 }

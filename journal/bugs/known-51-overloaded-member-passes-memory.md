@@ -31,3 +31,7 @@ The original figure could not be reached on one machine.
 **Test.** `tests/bugs/memory/overloaded_member_passes_memory.py`
 
 **Cost.** By default a member stores three bodies of 1 MiB at once, and no longer nine. Its rate was not measured.
+
+**Again.** An independent tester (a model) looped the script in a debug build on a busy machine. The worst member grew by 32 to 44 MB, and by more than 40 in 3 runs of 16. At `5324dbd4` it was 1 of 8.
+The buffers outside mail take about 25 MB whatever the setting, so a member now keeps that much back, once mail has 15. The default so gives mail 15 MB and not 25, and nothing changes up to 24 or from 67.
+The growth is then 30 to 38 MB in 16 runs. The rate was not measured.

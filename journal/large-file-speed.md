@@ -41,6 +41,18 @@ The memory budget forbids that. A quarter of the default 40 MB is for sending, a
 CPU in all, with the relays', fell from 34 s to 23. The sender's resident size grew by 39 MB and the recipient's by 27, against about 30 and 20 before. `overloaded_office_passes_memory`, with a budget of 16 MB,
 grows by 26 to 33 MB and grew by 22 to 28.
 
+## Within the budget
+
+At first the kept buffers and the overlapping jobs came on top of `memory_mb`, and the guide's headroom was raised to allow for them. That is a weaker limit, so an independent tester (a model) put it back.
+The driver now lends the allocator, at each turn, only what mail leaves of the budget. Hired threads take jobs only while three times the largest is idle.
+
+| debug build, on a busy machine | before the changes | on top of the budget | within it |
+| --- | --- | --- | --- |
+| Growth in `overloaded_office_passes_memory`, MB, 15 runs | 20 to 30, median 26 | 23 to 35, median 31 | 21 to 38, median 28 |
+| The offices' CPU for 1 GiB, in one run | | 19.6 s | 19.3 s |
+
+By reading: `ZeroAlloc` wipes a block before it is kept, and resizes by copying, so no secret stays in one. A pool that cannot start leaves the jobs to the driver, and a panic in a job ends the process, as in a hub.
+
 ## Members
 
 They have neither of the first two changes. With both, `overloaded_member_passes_memory` saw a member grow by 57 MB, past its budget of 40. Only buffers from 1.5 MiB are kept, so that smaller mail takes what it took.

@@ -55,7 +55,8 @@ impl Trimmer {
 
     /// Returns when to be called again, at the latest.
     #[allow(unsafe_code)]
-    pub fn trim_if_due(&mut self, now: Time) -> Time {
+    pub fn trim_if_due(&mut self, now: Time, idle_memory: usize) -> Time {
+        large_blocks::lend(idle_memory);
         if now >= self.trimmed_at + TRIM_INTERVAL || self.is_pressed(now) {
             // SAFETY: it takes no pointer, and locks each arena that it looks at.
             #[cfg(target_env = "gnu")]

@@ -34,8 +34,13 @@ impl Crew {
     }
 
     /// Takes the jobs, unless the caller had better run them.
-    pub fn offer(&mut self, now: Time, jobs: &mut Vec<Job>) {
-        if self.may_hire && jobs.iter().any(|job| job.bytes() >= LEAST_WORTH_HIRING) {
+    pub fn offer(&mut self, now: Time, jobs: &mut Vec<Job>, idle_memory: usize) {
+        let largest = jobs.iter().map(Job::bytes).max().unwrap_or(0);
+        // Jobs that overlap each need room to work in, which is not charged to their mail.
+        if self.may_hire && idle_memory < MOST_HIRED * largest {
+            return;
+        }
+        if self.may_hire && largest >= LEAST_WORTH_HIRING {
             let threads = || available_parallelism().map_or(1, usize::from).min(MOST_HIRED);
             // Where no thread can be started, the caller goes on by itself.
             self.workers = self.workers.take().or_else(|| Workers::start(threads(), &self.driver).ok());

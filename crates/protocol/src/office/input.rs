@@ -265,14 +265,20 @@ impl Office {
             jammers: self.names_of_jammers(now),
             undelivered: self.conversations.all().map(|it| it.undelivered() as usize).sum(),
             oldest_waiting_s: longest_wait.unwrap_or_default().as_secs_f64(),
-            memory_bytes: self.outbound.memory().used()
-                + self.inbound.memory().used()
-                + self.stock_memory.used()
-                + self.resuming.memory(),
+            memory_bytes: self.used_memory(),
             memory_budget_bytes: self.memory_bytes,
             counters,
             mailbox: self.mailroom.status(self.id(), links),
         }
+    }
+
+    fn used_memory(&self) -> usize {
+        self.outbound.memory().used() + self.inbound.memory().used() + self.stock_memory.used() + self.resuming.memory()
+    }
+
+    /// What mail leaves of the budget. The driver may borrow it until its next turn.
+    pub fn idle_memory(&self) -> usize {
+        self.memory_bytes.saturating_sub(self.used_memory())
     }
 
     /// For the threads that read this office's links.

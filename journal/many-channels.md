@@ -51,10 +51,16 @@ A stream that has waited for its place sends keyed mail only once an offer with 
 
 Sorting the streams at each step took a third of a test with 2,000 of them. While places are short, only an offer or an answer now changes them.
 
+## What an independent tester (a model) tried
+
+It found that [pages put off an idle sender's ask](bugs/pages-put-off-an-idle-senders-ask.md), that [one message could fail its train](bugs/one-message-fails-its-train.md), and that the threat model still had a train on one channel.
+
+These held, on real processes, five times each: 1,200 messages on up to 450 channels, with cancels and six kills of either end, with `memory_mb = 16`, a wiped recipient, a mailbox, or a sender of three members.
+So did explorer seeds 0 to 439 and wide seeds 0 to 59. Of seeds 300 to 359 with short shares, 314 passes its bound on waiting: a stolen office's junk puts 22 s of queue on a link of 400 kbit/s.
+
 ## What is left
 
 - A sender's step walks all of a recipient's queues about ten times, so 2,000 abandoned channels cost each later message some CPU. Parking them outside that list was not built.
-- Each page of an idle sender's asks counts toward its pauses. With 2,000 channels it so learns of its recipient's lost disk only in minutes, or with its next mail.
 - Members store the next position of each channel in one row, which 2,000 channels make about 70 KB.
 - Each start of a sender makes new queues, so 4,096 can still be reached, and new named channels then wait. Cursors would have to be read from the store on demand.
 - [Held mail that holds up other channels](bugs/held-report-holds-up-other-channels.md) is of another kind: a mailbox must not learn the channels, so it has one line for them.

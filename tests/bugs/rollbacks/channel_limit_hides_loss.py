@@ -17,9 +17,7 @@ def test():
         a.await_state(id, "delivered")
         ids.append(id)
     b.wipe()
-    # After so many pages of asking, an idle sender would look again only in minutes.
-    a.send(b, b"an ordinary letter")
-    until(lambda: len(b.inbox()) > MOST_CHANNELS, 90, "the spares were not sent again")
+    until(lambda: len(b.inbox()) >= MOST_CHANNELS, 90, "the spares were not sent again")
 
     def unreported():
         return [id for id in set(ids) - {it["id"] for it in b.inbox()} if a.fate(id)[1] != "lost_by_recipient"]

@@ -211,6 +211,40 @@ fn a_cancel_stops_no_other_channel_of_its_train() {
 }
 
 #[test]
+fn a_damaged_message_fails_no_other_of_its_train() {
+    for damage in [Sim::damage, Sim::damage_unseen] {
+        let mut sim = small_network(2);
+        introduce(&mut sim);
+        keep_one_share_short(&mut sim);
+        let rows = send_batch(&mut sim, (30, 200), 10);
+        sim.run_for(seconds(2));
+        let id = sim.id(rows[13]).unwrap();
+        damage(&mut sim, id);
+        restart(&mut sim, SENDER);
+        sim.set_filter(None);
+        assert!(sim.settle(minutes(2)));
+        let missing = rows.iter().filter(|row| sim.progress(**row) != Some(Progress::Collected));
+        assert_eq!(Vec::from_iter(missing), [&rows[13]]);
+        assert_no_breach_of_small_policy(&mut sim);
+    }
+}
+
+#[test]
+fn an_idle_sender_with_many_pages_of_channels_soon_learns_of_its_recipients_loss() {
+    let mut sim = small_network(2);
+    sim.set_faults(RECIPIENT, |it| it.reader = Reader::Peeks);
+    let replies = send_batch(&mut sim, (1500, 10), 1500);
+    let all_are = |sim: &Sim, progress| replies.iter().all(|row| sim.progress(*row) == Some(progress));
+    assert!(sim.run_until(minutes(2), |sim| sim.readings().len() == replies.len()));
+    sim.run_for(minutes(2));
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
+    sim.set_faults(RECIPIENT, |it| it.reader = Reader::Collects);
+    // The pause is about as long as the sender has been idle, and not yet its longest.
+    sim.run_for(minutes(4));
+    assert!(all_are(&sim, Progress::Collected));
+}
+
+#[test]
 fn uncollected_mail_on_hundreds_of_channels_stops_no_ordinary_letter_and_outlives_each_offices_loss() {
     let mut sim = small_network(2);
     sim.set_faults(RECIPIENT, |it| it.reader = Reader::Peeks);

@@ -329,6 +329,10 @@ impl Conversation {
         let width = owed.map_or(if asks { ask } else { unasked }, |owed| owed.lanes.max(ask));
         let lanes = self.pick_lanes(cx, owed, width, asks && self.asking.tries() > 0);
 
+        // Before the offer, which turns the audit's page.
+        if asks && self.asking.tries() == 0 {
+            self.sender.note_poll(now);
+        }
         let mut frame = Control { ask, report_held: self.their_links.report.version, ..self.next_frame(cx, echo) };
         // A challenge opens this end's session, though its sender may have lost every greeting. It holds no report.
         let greets = !self.session.is_open() || self.report_sent == 0 || self.renamed_after.is_some();
@@ -420,9 +424,6 @@ impl Conversation {
         let queued = cx.links.uplink().free_at().saturating_sub(cx.now) + cx.room.receiving.delay;
         let round_trip = slowest * 2 + unknown + queued;
         let longest = if self.is_acquainted { tuning.longest_quiet } else { tuning.longest_probe_of_stranger() };
-        if self.asking.tries() == 0 {
-            self.sender.note_poll(cx.now);
-        }
         self.asking.on_asked(cx.now, count, (round_trip, cx.links.patience(cx.now), longest), tuning, &mut self.rng);
         self.receiver.ask_at = None;
     }

@@ -37,6 +37,7 @@ fn seats<'a>(queues: &'a [Queue], riders: &[usize], largest: usize) -> Vec<Seat<
     let (keying, is_patch) = (lead.next_keying(first), lead.patch_for(first).is_some());
     let joins = |queue: &Queue, message: &Message| match keying {
         _ if message.seq == first.seq => true,
+        _ if first.position < lead.alone_below || message.position < queue.alone_below => false,
         _ if queue.next_keying(message) != keying => false,
         Some(_) => !is_patch && queue.patch_for(message).is_none() && payload(message) <= largest,
         None => first.keying.as_ref().zip(message.keying.as_ref()).is_some_and(|(a, b)| has_same_sharing(a, b)),

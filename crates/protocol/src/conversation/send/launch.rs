@@ -446,11 +446,16 @@ impl Sender {
                 cx.emit(Event::WarnSparingly(Warning::KeyingFailed(first, error.to_string())));
                 self.paused = Some((cx.now + cx.tuning.retry_pause, Reason::NoRandomness));
             }
+            Err(_) if transfer.manifest.seqs.len() > 1 => {
+                for Part { queue, positions } in transfer.cargo.parts() {
+                    let Some((queue, last)) = self.outbox.get_mut(*queue).zip(positions.last()) else { continue };
+                    queue.alone_below = queue.alone_below.max(last + 1);
+                }
+            }
             Err(_) => {
                 cx.emit(Event::Warn(Warning::Damaged(first)));
-                for Part { queue, positions } in transfer.cargo.parts() {
-                    self.outbox.withdraw(cx, *queue, positions.iter().copied().collect(), Reason::Corrupt);
-                }
+                let Part { queue, positions } = &transfer.cargo.parts()[0];
+                self.outbox.withdraw(cx, *queue, positions.iter().copied().collect(), Reason::Corrupt);
             }
         }
         self.drop_transfers(|transfer| transfer.awaits(ticket));

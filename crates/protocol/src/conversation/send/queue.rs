@@ -58,6 +58,8 @@ pub(crate) struct Queue {
     pub paused_until: Time,
     /// The message whose key had no room. Nothing later is keyed before it, or that could take its room for good.
     pub awaits_room: Option<u64>,
+    /// Earlier messages join no train. One of theirs could not be split, and only that one may fail.
+    pub alone_below: u64,
     /// When to have the store look at its overdue mail, if its recipient is revoked.
     ask_store_at_s: u32,
     /// Since it last had the store look.
@@ -139,6 +141,7 @@ impl Queue {
             keyed_at: Time::ZERO,
             paused_until: Time::ZERO,
             awaits_room: None,
+            alone_below: 0,
             ask_store_at_s: 0,
             newly_overdue: None,
             audit_from: 0,

@@ -61,7 +61,7 @@ The reviewer would have had relays answer only for links that they have just hea
 The mission's p99 is large mail on thin uplinks, so it does not move. Nor does the warm median, which is [detours](prices-on-fast-paths.md). The simulator has no members here, and its processors and disks are nearly free.
 
 One run on real processes (40 offices, seed 7720, a very busy machine, and with design A of the prices) had five first messages to satellites. The four small ones took 429 to 468 ms, where they had taken 957 to 1,123.
-The fifth, of 267 KB, needed a grant and gained nothing. Neither the full mission nor a node of 0.7 was run with early offers.
+The fifth, of 267 KB, needed a grant and gained nothing. The full mission was not run with early offers.
 
 ## What it costs
 
@@ -88,3 +88,22 @@ So they do not meet an early offer, and the explorer does. The price is that suc
 
 The test of a busy network with three faults at once then failed, at 10.27 s against 10. Its offices have all met before it measures, so early offers only change its random draws.
 On ten other seeds its longest wait was 6.6 to 13.5 s without them, and 7.1 to 10.8 with them, and three were over 10 s each way. So that bound is missed on some seeds with or without them. Its packets are dropped most during the round of link reports.
+
+## On real processes, with faults
+
+An independent tester (a model) put both offices 20 ms from their relays, and held all that the recipient sent. Mail that is shown then has come under an early offer.
+
+**There was none at first.** The sender needs shares on their way, and so a recipient whose card has `blocked`, if only as `none`. `up` and a plain enrolment leave that unknown.
+
+With such cards, three messages on two or three channels were shown in each case, but for two with a deadline. Then came one of these, and more mail on six channels.
+
+| who | fault |
+| --- | --- |
+| the recipient | A stop, a kill, a wipe, an old disk or a twin. A kill or an old disk with the mail then held by a mailbox. |
+| the sender | A wipe, an old disk or a twin. A kill beside the recipient's old disk. |
+| the mail | A cancel, also beside an old disk or a mailbox. A deadline beside a wipe. |
+| one step earlier | The recipient is paused before the offer reaches it, and then either office is stopped, killed or rolled back. |
+
+Nothing came twice without a mark, out of order, or after a plain `failed`, and nothing stuck. With relays or a recipient of 0.7 no mail was shown early, and all came by the challenge.
+With 6 of 48 relays on 0.7, one pair of two showed mail early. `early_offer_outlives_a_lost_disk` keeps one case.
+Mail that is accepted after the early offer has left waits for the challenge, unless its channel was listed. Members were not tried on real processes.

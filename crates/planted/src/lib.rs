@@ -30,6 +30,10 @@ pub enum Bug {
     IgnorePredecessor,
     /// Mail that was sealed for one store of its recipient is released by any.
     IgnoreSealedEpoch,
+    /// A recipient takes an early offer that names another of its incarnations.
+    EarlyOfferForAnyStart,
+    /// A sender does not store whom it has made an early offer.
+    EarlyOfferUnrecorded,
     /// A message counts as delivered once its mailbox holds it.
     TrustMailbox,
     /// An entry is logged once one holder has synced its body.

@@ -1,9 +1,12 @@
 //! A first message's offer goes ahead of the challenge, and is as safe as one that answers it.
 
+use crate::mailboxes::{self, await_held};
 use crate::marks::marked_rows;
 use crate::support::*;
+use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_lab::sim::{Sim, uniform_workload};
-use splitmesh_lab::workload::Action;
+use splitmesh_lab::workload::{Action, Node};
+use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::store::{Progress, Reason};
 use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_roster::OfficeId;
@@ -53,23 +56,32 @@ fn a_stranger_on_a_satellite_reads_its_mail_after_one_trip_and_after_three_if_no
     }
 }
 
+fn show_again_on_a_new_disk(sender_crashes: bool) {
+    let mut sim = strangers(20.0);
+    lose_all_answers(&mut sim);
+    let row = sim.send(SENDER, RECIPIENT, 4_000);
+    assert_read_within(&mut sim, row, seconds(1));
+    act(&mut sim, [Action::Kill(office(RECIPIENT)), Action::Wipe { office: RECIPIENT }]);
+    if sender_crashes {
+        restart(&mut sim, SENDER);
+    }
+    sim.set_filter(None);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    assert!(sim.settle(minutes(5)));
+    assert_no_breach(&mut sim);
+    assert_eq!((rows_read(&sim), marked_rows(&sim)), (vec![row, row], vec![row]));
+}
+
 #[test]
 fn mail_that_was_shown_before_its_sender_heard_anything_is_marked_when_a_new_disk_shows_it_again() {
-    for sender_crashes in [false, true] {
-        let mut sim = strangers(20.0);
-        lose_all_answers(&mut sim);
-        let row = sim.send(SENDER, RECIPIENT, 4_000);
-        assert_read_within(&mut sim, row, seconds(1));
-        act(&mut sim, [Action::Kill(office(RECIPIENT)), Action::Wipe { office: RECIPIENT }]);
-        if sender_crashes {
-            restart(&mut sim, SENDER);
-        }
-        sim.set_filter(None);
-        act(&mut sim, [Action::Start(office(RECIPIENT))]);
-        assert!(sim.settle(minutes(5)));
-        assert_eq!((rows_read(&sim), marked_rows(&sim)), (vec![row, row], vec![row]));
-        assert_no_breach(&mut sim);
-    }
+    [false, true].into_iter().for_each(show_again_on_a_new_disk);
+}
+
+#[test]
+#[should_panic(expected = "and not marked `redelivered`")]
+fn an_early_offer_that_its_sender_does_not_store_is_caught() {
+    plant(Some(Bug::EarlyOfferUnrecorded));
+    show_again_on_a_new_disk(false);
 }
 
 #[test]
@@ -85,8 +97,7 @@ fn mail_that_is_cancelled_after_an_early_offer_waits_for_the_recipients_word() {
     assert_all_delivered(&mut sim, minutes(2));
 }
 
-#[test]
-fn an_early_offer_and_its_shares_are_no_use_to_a_recipient_that_has_forgotten_skipping_them() {
+fn replay_to_a_recipient_that_has_forgotten_skipping() -> Sim {
     let mut sim = strangers(20.0);
     let held = hold_back(&mut sim);
     let row = sim.send(SENDER, RECIPIENT, 4_000);
@@ -113,7 +124,19 @@ fn an_early_offer_and_its_shares_are_no_use_to_a_recipient_that_has_forgotten_sk
     replay(&mut sim, &first_frames);
     sim.run_for(minutes(1));
     assert!(sim.status(RECIPIENT).unwrap().counters.received_frames >= frames_before + first_frames.len() as u64);
-    assert!(rows_read(&sim).is_empty());
+    sim
+}
+
+#[test]
+fn an_early_offer_and_its_shares_are_no_use_to_a_recipient_that_has_forgotten_skipping_them() {
+    assert!(rows_read(&replay_to_a_recipient_that_has_forgotten_skipping()).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "was reported Failed, and was read")]
+fn an_early_offer_that_another_start_takes_is_caught() {
+    plant(Some(Bug::EarlyOfferForAnyStart));
+    assert_no_breach(&mut replay_to_a_recipient_that_has_forgotten_skipping());
 }
 
 #[test]
@@ -132,4 +155,93 @@ fn a_recipient_that_stops_cleanly_after_an_early_offer_and_then_gets_the_first_a
     sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(2));
     assert!(marked_rows(&sim).is_empty());
+}
+
+/// What the sender gets from every relay in the recipient's name: as that relay's own word, or passed on for a jammer.
+fn forge(sim: &mut Sim, body: &[u8], is_passed_on: bool) {
+    let via = is_passed_on.then_some(Slot { operator: OperatorId(0), index: 0 });
+    let frame = Frame::Deliver { from: OfficeId(RECIPIENT as u32), via, body }.encode();
+    (0..72).for_each(|relay| sim.deliver_as(relay, SENDER, &frame));
+}
+
+#[test]
+fn one_jammer_cannot_name_an_incarnation_through_honest_relays() {
+    for (is_passed_on, marks) in [(true, 0), (false, 1)] {
+        let mut sim = strangers(300.0);
+        sim.set_filter(Some(Box::new(|_, frame| !matches!(frame, Frame::AskServing(_)))));
+        sim.send(SENDER, RECIPIENT, 4_000);
+        sim.run_for(ms(100));
+        forge(&mut sim, &[8; 9], is_passed_on);
+        assert!(sim.settle(minutes(1)));
+        assert_eq!(marked_rows(&sim).len(), marks);
+    }
+}
+
+fn strangers_with_a_mailbox(recipients_delay_ms: f64) -> Sim {
+    let mut workload = mailboxes::workload();
+    (workload.offices[SENDER].delay_ms, workload.offices[RECIPIENT].delay_ms) = (20.0, recipients_delay_ms);
+    let mut sim = up(&workload);
+    sim.run_for(seconds(30));
+    sim
+}
+
+#[test]
+fn one_jammer_cannot_prove_a_recipient_absent_through_honest_relays() {
+    for is_passed_on in [true, false] {
+        let mut sim = strangers_with_a_mailbox(300.0);
+        sim.send(SENDER, RECIPIENT, 4_000);
+        for _ in 0..4 {
+            sim.run_for(ms(50));
+            forge(&mut sim, &[6], is_passed_on);
+        }
+        assert_all_delivered(&mut sim, minutes(1));
+        assert_eq!(count_of(&sim, "held") == 0, is_passed_on);
+    }
+}
+
+/// The lost start's mail has no place in the later one's order, so it must not come after that one's.
+#[test]
+fn held_mail_of_the_senders_next_disk_voids_an_early_offer() {
+    let mut sim = strangers_with_a_mailbox(20.0);
+    let held = hold_back(&mut sim);
+    sim.send(SENDER, RECIPIENT, 4_000);
+    sim.run_for(ms(500));
+    let (shares, control): (Vec<_>, Vec<_>) =
+        held.lock().unwrap().iter().cloned().partition(|body| matches!(Body::parse(body), Ok(Body::Shares(_))));
+    let deliver = |sim: &mut Sim, bodies: &[Vec<u8>]| {
+        for (relay, body) in (0..72).flat_map(|relay| bodies.iter().map(move |body| (relay, body))) {
+            let frame = Frame::Deliver { from: OfficeId(SENDER as u32), via: None, body };
+            sim.deliver_as(relay, RECIPIENT, &frame.encode());
+        }
+        sim.run_for(seconds(1));
+    };
+    act(&mut sim, [Action::Kill(office(SENDER)), Action::Wipe { office: SENDER }, Action::Stop(office(SENDER))]);
+    sim.set_filter(None);
+    deliver(&mut sim, &control);
+
+    sim.set_filter(Some(Box::new(|node, frame| {
+        !matches!((node, frame), (Node::Office(RECIPIENT), Frame::Deliver { from, .. }) if from.0 as usize == SENDER)
+    })));
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    sim.run_for(seconds(30));
+    let later = sim.send(SENDER, RECIPIENT, 4_000);
+    await_held(&mut sim, &[later]);
+    assert_read_within(&mut sim, later, minutes(5));
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    sim.run_for(seconds(1));
+    sim.set_filter(None);
+    deliver(&mut sim, &shares);
+    assert_eq!(rows_read(&sim), [later]);
+}
+
+#[test]
+fn an_office_that_asks_without_end_and_reads_no_answer_fills_only_its_own_queue_at_a_relay() {
+    let mut sim = network(3);
+    let (asker, ask) = (2, Frame::AskServing(OfficeId(RECIPIENT as u32)).encode());
+    sim.stop_reading(Node::Office(asker), true);
+    (0..800_000).for_each(|_| sim.speak_as(asker, 0, &ask));
+    let row = sim.send(SENDER, RECIPIENT, 4_000);
+    assert_read_within(&mut sim, row, seconds(1));
+    let has_shed = |sim: &Sim| (0..72).filter_map(|relay| sim.relay_stats(relay)).any(|it| it.dropped_queue_full > 0);
+    assert!(sim.run_until(seconds(20), has_shed));
 }

@@ -143,3 +143,38 @@ fn a_lost_starts_mail_that_comes_late_by_mailbox_marks_no_new_mail() {
         assert_no_breach(&mut sim);
     }
 }
+
+#[test]
+fn an_old_crash_marks_no_sealed_mail_when_its_recipient_stops_cleanly_in_the_middle_of_a_session() {
+    let mut sim = up(&workload());
+    restart(&mut sim, RECIPIENT);
+    sim.run_for(seconds(30));
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let row = sim.send(SENDER, RECIPIENT, 4_000);
+    await_held(&mut sim, &[row]);
+    // The mail comes directly, and the sender is the first to be heard.
+    filter_control(&mut sim, RECIPIENT, SENDER, |control| control.echo.is_some());
+    act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Start(office(RECIPIENT))]);
+    assert_read_within(&mut sim, row, minutes(5));
+    assert!(marked_rows(&sim).is_empty());
+}
+
+/// Open: docs/known-issues.md.
+#[test]
+#[should_panic(expected = "marked for no reason")]
+fn an_old_crash_marks_no_mail_that_a_mailbox_on_a_new_disk_holds_over_its_restart() {
+    let mut sim = up(&workload());
+    sim.run_for(seconds(10));
+    restart(&mut sim, RECIPIENT);
+    sim.run_for(seconds(30));
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Wipe { office: MAILBOX }]);
+    sim.run_for(minutes(1));
+    let row = sim.send(SENDER, RECIPIENT, 4_000);
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    restart(&mut sim, MAILBOX);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    assert_read_within(&mut sim, row, minutes(5));
+    assert!(marked_rows(&sim).is_empty(), "marked for no reason");
+}

@@ -372,7 +372,9 @@ impl Conversation {
         }
         // Any frame may be the first that the peer's next incarnation hears, which must vouch for the one with the last offer.
         let echoed = echo.map(|echo| echo.incarnation);
-        if greets || self.sender.last_offered_to().is_some_and(|offered_to| Some(offered_to) != echoed) {
+        // Unless it is named, that one tells of every gap that it has ever had, which would mark all sealed mail.
+        let must_name = |offered_to| Some(offered_to) != echoed || self.sender.has_sealed();
+        if greets || self.sender.last_offered_to().is_some_and(must_name) {
             let (greeting, is_whole) = (self.greeting(cx, self.they_knew), greets && echo.is_some());
             frame.greeting =
                 Some(if is_whole { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });

@@ -8,6 +8,7 @@ use super::state::{Conversation, Withheld};
 use crate::Incarnation;
 use crate::wire::{Control, Greeting, Serial, cost_on_link};
 use splitmesh_flow::{End, Lane, Slot};
+use splitmesh_planted::{Bug, is_planted};
 
 /// Lasts until the recipient's first answer.
 pub(super) enum EarlyOffer {
@@ -95,9 +96,8 @@ impl Conversation {
     /// it name a term, so no other member may have held the conversation.
     pub(super) fn takes_early_offer(&self, cx: &Context, frame: &Control) -> bool {
         let own = Serial { incarnation: cx.incarnation(), count: self.session.count() };
-        frame.early_for.map(|incarnation| (incarnation, 0)) == Some(own.speaker())
-            && !self.is_acquainted
-            && self.receiver.last_received().is_none()
+        let is_named = |incarnation| (incarnation, 0) == own.speaker() || is_planted(Bug::EarlyOfferForAnyStart);
+        frame.early_for.is_some_and(is_named) && !self.is_acquainted && self.receiver.last_received().is_none()
     }
 
     /// `key` is the hash of the sender's.

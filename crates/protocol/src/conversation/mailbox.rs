@@ -142,7 +142,8 @@ impl Conversation {
 
     /// The relay at the start of `back` says that the peer is not linked to it. Returns whether that is news.
     pub fn on_absent(&mut self, back: Lane) -> bool {
-        self.absence.as_mut().is_some_and(|absence| absence.on_absent(back.first))
+        // A jammer can pass anything through an honest relay.
+        back.second.is_none() && self.absence.as_mut().is_some_and(|absence| absence.on_absent(back.first))
     }
 
     /// A peer that has been heard lately costs no question to the relays, until an ask has timed out.

@@ -12,6 +12,7 @@ use crate::wire::{Ack, Greeting, Heard, OldestOwed, Page, QueueOffer, Settled, W
 use crate::{Incarnation, QueueId, Ranges, StoreId, Time};
 use listing::Audit;
 pub(super) use places::Place;
+use splitmesh_planted::{Bug, is_planted};
 use std::collections::BTreeMap;
 
 /// Streams that have lately had mail stay in the offer, so that their next message needs no new one.
@@ -248,6 +249,9 @@ impl Outbox {
         let mut contact =
             Contact { incarnation: Some(to), offered_by, store: self.their_store, ..self.contact.clone() };
         contact.round.iter_mut().for_each(|round| round.has_moved = false);
+        if self.adopted.is_none() && is_planted(Bug::EarlyOfferUnrecorded) {
+            contact = Contact { losses: Some(Default::default()), ..self.contact.clone() };
+        }
         self.store_contact(cx, contact);
         let is_in_use =
             |queue: &Queue| queue.id.incarnation == living && cx.now < queue.keyed_at + cx.tuning.longest_quiet;

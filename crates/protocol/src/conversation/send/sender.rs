@@ -140,6 +140,11 @@ impl Sender {
         self.outbox.last_offered_to()
     }
 
+    /// Mail that has yet to settle has been sealed for a mailbox.
+    pub fn has_sealed(&self) -> bool {
+        self.outbox.round_number().is_some() && self.outbox.queues().iter().any(|queue| queue.has_sealed_from(0))
+    }
+
     /// Whether shares are leaving that a challenge could hold up, of mail that no incarnation of the recipient can have had.
     pub fn may_offer_early(&self, cx: &Context) -> bool {
         let is_new = |queue: &Queue| {

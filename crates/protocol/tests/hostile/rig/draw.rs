@@ -311,7 +311,7 @@ impl<'a> Draw<'a> {
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.
     pub fn frame(&mut self, body: &[u8], updates: &[Update]) -> Vec<u8> {
-        let frame = match self.below(22) {
+        let frame = match self.below(23) {
             19 => Frame::OrderBeats(self.maybe(|draw| splitmesh_protocol::wire::Timetable {
                 first_ms: draw.number() as u32,
                 period_ms: draw.number() as u32,
@@ -364,6 +364,7 @@ impl<'a> Draw<'a> {
             15 => Frame::Mute { target: MuteTarget::Lane(self.office(), Some(self.slot())), seconds: self.any() },
             16 => Frame::MoreUpdates,
             17 => Frame::NextPage,
+            22 => Frame::AskServing(self.office()),
             _ => return self.bytes().to_vec(),
         };
         frame.encode()

@@ -26,6 +26,15 @@ Each replaces what earlier pages say of its subject.
 | [members-read](members-read.md) | Why members' readers starved: the window, the shorter barrier, and long polls |
 | [cold-code](cold-code.md) | A message's CPU is mostly cold misses: huge pages, skipped turns, and what binds |
 | [invitations](invitations.md), [support](support.md) | Joining through a listener that nobody trusts; asking another office in shares |
+| [scale-0.8](scale-0.8.md) | Twenty million an hour on many machines |
+| [early-offer](early-offer.md), [prices-on-fast-paths](prices-on-fast-paths.md) | A first contact's offer goes ahead of the challenge; narrower plans, built and taken out |
+| [short-shares](short-shares.md) | What sharing only a key gains, and how that choice is signed so that 0.7 bears it |
+| [round-trips-between-zones](round-trips-between-zones.md) | A barrier of one round trip, and why the copy stays before the log's entry |
+| [many-channels](many-channels.md), [large-file-speed](large-file-speed.md) | How channels share a train, and what binds a large file |
+| [lists-follow-their-answers](lists-follow-their-answers.md), [turns-in-the-drop-folder](turns-in-the-drop-folder.md), [disk-for-short-notes](disk-for-short-notes.md) | Three cliffs behind a backlog, of which the last remains |
+| [signatures-in-batches](signatures-in-batches.md) | A flooded hub's profile |
+| [settings-from-headquarters](settings-from-headquarters.md), [repeatable-set-up](repeatable-set-up.md) | Signed settings and their trial; commands that are safe to repeat |
+| [gateways](gateways.md), [packages](packages.md), [clients](clients.md) | Links inside ordinary TLS; ARM and stages; Python and JavaScript |
 | [release-profile](release-profile.md), [mixed-versions](mixed-versions.md) | Thin LTO, and the real 0.7 beside today's program in CI |
 
 ## The fixes of 0.7

@@ -9,3 +9,100 @@ Does `measure.py zone-outage` now hold for its ten minutes, with default setting
 If not, whose mail is late in each minute, and what was its machine doing?
 
 The smallest cluster that answers it is 0.6's: 48 machines of 3 cores for relays, 56 of 4 for offices and six of 8 for members. The target allows no more, and 0.6 filled a third of them in its jam.
+
+## The answer
+
+**No. Every target was missed, and one promise was broken.** It is one run of 5324dbd4 with thin LTO, on seed 81001, by [0.6's method](zone-outage-at-scale.md#method). It took 100 core-hours.
+
+| measure | target | 0.6 | now |
+| --- | --- | --- | --- |
+| breaches | 0 | 0; 0 | **one message** was read and reported failed: [the cause](bugs/settlements-out-of-order.md) |
+| unread of 3,333,315 | 0 | 0; 0 | **50,753**, all for headquarters, and still queued |
+| longest stall, s: before the cut | 10 | 11; 17 | **49** |
+| after it | 10 | 21; 127 | **364** among those that were read |
+| p99 over the floor in minutes 1 to 4 | 1.5 | 1.9 to 6.9 | **37, 29, 21, 16** |
+| 5 and 6 | 1.5 | 2.8 to 148 | **226, 801**, and infinite from then on |
+| p50 in minutes 1 to 4, ms | | about 170 between other offices | 1,368; 1,265; 577; 702 |
+| p50 to `accepted` at headquarters, ms | 45 | 101; 110 | 211 |
+| a member's peak memory, MB | 512 | 362; 439 | 407 to 518 |
+
+### The machines were full before any fault
+
+So the run does not show whether 0.8 is slower than 0.6, nor anything about first contacts. It shows what 0.8 does in overload. The median machine waited for its host for 12% of the time among offices, and 17% among relays, where 0.6's waited 4 to 10%.
+Eight lost over 30%, and one member's lost 40 to 53% throughout. We took the machines as they came.
+
+| cores, from 60 to 240 s | relays' 144 | offices' 224 |
+| --- | --- | --- |
+| the nodes | 34 | 89 |
+| the tunnels between machines | 56 | 59 |
+| the kernel's workers, for packets and disks | 8 | 14 |
+| the lab's clients, and the sampler | | 8 |
+| taken by the host | 27 | 31 |
+| idle | 25 | 29 |
+
+Threads' own clocks include some of the host's part, so the columns add up to a little more. **The nodes used a third of the 368 cores, and the tunnels as much.** A relay's machine passed 25,600 packets a second each way, which is 220 a message. About half are bare acknowledgements.
+Its tunnel's main thread ran for 50 to 75% of the time, and waited for a core or the host for most of the rest. From one office's machine, TCP's median round trip was 100 to 580 ms to 18 of the 48, and 10 to 60 ms to 23.
+
+In the third minute 58% of all mail was over the limit of 510 ms, and of every kind: 0.5 points were first contacts by satellite, 20 headquarters' mail, and 25 ordinary mail between offices that had met.
+Stalls of over 10 s between other offices were 0.6% of their mail. Over half were to three country offices, on machines with 2 to 5% idle time, where `accepted` alone took up to a second.
+
+### After the cut
+
+A new leader served after 0.95 s, and the empty member 5.5 s after its return. The other dark member took 30 s to catch up, of which 25 went on one step that we did not trace.
+
+- **No jam of control frames.** Offices' control bytes rose from 16 MB/s to 22, and relays' packets not at all. The median between other offices went from 0.4 s to between 0.6 and 2 s, as it had also done before the cut. 0.6's burst is gone.
+- **Headquarters read 84 MB/s of the 109 offered, and later 52 to 76.** The member with half its processors was one of three voters left, and commits took 0.2 to 1 s. We think that the window of work then binds, since it allows for half a second. **That was not reproduced, and is open.**
+  Senders in line were served unevenly: single country offices had 1,500 messages queued, while field offices waited 6 s.
+- **Headquarters' own mail stalled for up to 227 s.** One member with a third of its processors idle sent 30, 19, 15, 11, 6 and 4 MB/s within 40 s, and took two minutes to recover. The next section is about that.
+
+## Late relays pass for losses
+
+**Decision.** While an uplink of over 50 Mbit/s is under a quarter of its usual rate and pongs are being overtaken, a link whose last pong was overtaken is pinged only if no other has a frame within 240 ms of sending.
+
+The run recorded no rates, so the cause is inferred from the simulator. `late_relays.rs` gives 47 machines of relays the round trips above, four times over, and lets each swing. A hub of 1,000 Mbit/s sends 50.
+A round whose pongs come out of turn counts as a loss, and takes 37% off the rate. That was meant to stop at a quarter, but each prompt round starts the count again, and three falls lower what is proven. With half the rounds late at any rate, **the rate walks down to under 1 Mbit/s.**
+That also fits [the senders that crawled in 0.6](zone-outage-at-scale.md#a-machine-with-half-its-processors). At twice the round trips the rate never fell.
+
+A real loss strikes any link, so choosing links hides none. No relay is twice in a round, so six jammers still cannot move its median past the honest values.
+
+| tried | result, in the simulator |
+| --- | --- |
+| Avoid links that were overtaken twice running, for 30 ms of sending | It held on four seeds of five. On seed 12 the rate fell within a second, before any link had been asked twice. |
+| Losses never lower what is proven | By itself it held in one case of two. It added nothing to the chosen rule. |
+| Avoid links that were overtaken once, at any rate | It held, but those links would seldom be asked again, and the measured loss would creep up. That is reasoning. |
+| The same, only under half the usual rate | It held on every seed. But `a_rate_is_back_ten_seconds_after_its_link_was_slow_with_or_without_mail` failed, at 1.68 for 1.2. A true queue had marked most links, and the rounds that raise the rate again probably waited on each. |
+| And only after a round that was out of turn | That test failed alike. |
+| And only for 6 s after such a round | It passed, but the rate fell again in each gap: p90 was 10 and 18 s on two seeds of seven. |
+| In place of those two, only within 5 s of an overtaken pong | It held on ten seeds, and failed two tests of the rates' model. Early jammers mark every link, and a line was 91% busy for 93. A thin line that loses a tenth of its packets was 59% busy for 60. |
+| That, under a quarter in place of half | The first of those passed, and the second fell to 56%. |
+| **And only on fast links** | Below. Thinner ones can still walk down. |
+
+| seed | 12 | 21 | 22 | 23 | 24 | 25 | 26 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before: the lowest rate, Mbit/s | 0.5 | 8.9 | 1.7 | 14 | 11 | 3.0 | 1.8 |
+| p90, s | **29** | 4.0 | **20** | 4.1 | 3.9 | 6.9 | **11** |
+| the longest | **34** | 7.2 | **25** | 7.4 | 6.3 | 13 | **19** |
+| after: p90 | 3.8 | 4.7 | 2.4 | 4.3 | 4.0 | 4.4 | 3.7 |
+| the longest | 8.7 | 7.5 | 4.5 | 6.9 | 7.6 | 8.0 | 6.5 |
+
+Bold runs ended with mail unread, which counts as far as it had waited. The later build also has trains that span channels. All these seeds served to choose the rule. Three new ones gave a p90 of 3.7, 4.3 and 3.9 s, and a longest wait of 9.0, 6.8 and 7.3.
+Earlier forms left single pairs stalled for 16 s on some seeds, which was not traced. Some runs have rescues, with the rule and without.
+
+The fix was not run on real processes. It sends more into relays that are late, which in a true overload of theirs the collapse had spared them.
+
+### Wrong guesses
+
+- **That late relays close the window of work.** A build allowed for them there, and judged the office's own lag by its promptest pongs. It changed nothing: the window was never half full, at up to six times the round trips.
+- **That the message failed because its shard had moved.** Strained members did pass shards on all the time, but no order of those moves gives that outcome.
+- **That loads from a slow holder stopped headquarters' mail.** They read one message at a time, but three of four bodies were at hand. This was not ruled out.
+
+## What would reach the target
+
+1. **Fewer packets a message.** Machines like these are full at 100 shares. Short shares halve them. [Free bytes would save three in ten](cold-code.md#pricing-the-width-again).
+2. **A window of work that allows for slow commits,** if a simulated member with a late log bears the guess out.
+3. **Relays on more machines with fewer cores,** since each machine's tunnel has one main thread. That is the test's layout, and no gain of the product's.
+
+```sh
+workloads/sample_host.py /srv/lab --start-at UNIX_S --seconds 615 > samples.jsonl     # on every host, beside the lab
+SEEDS=21,22,23 cargo test -p splitmesh-lab --test sim sweep_of_late_relays -- --ignored --nocapture
+```

@@ -192,7 +192,7 @@ impl LinkManager {
 
     /// Follows a frame with a ping that measures, if one is due.
     fn measure(&mut self, now: Time, slot: Slot, direction: Direction) {
-        if (self.rates.wants_probe(direction, slot) || is_planted(Bug::PingsAreFree))
+        if (self.rates.wants_probe(now, direction, slot) || is_planted(Bug::PingsAreFree))
             && self.detector.pinged_at(slot).is_none()
             && self.table.get(slot).is_some_and(|entry| entry.is_trusted() && !entry.guesses)
             && let Some(round_trip) = self.table.least_round_trip(slot)

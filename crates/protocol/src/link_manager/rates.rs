@@ -176,9 +176,9 @@ impl RateEstimator {
     }
 
     /// Whether a ping should follow the frame that has just crossed the link to `slot`.
-    pub fn wants_probe(&self, direction: Direction, slot: Slot) -> bool {
+    pub fn wants_probe(&self, now: Time, direction: Direction, slot: Slot) -> bool {
         match direction {
-            Direction::Up => self.uplink.wants_probe(slot, self.jammers),
+            Direction::Up => self.uplink.wants_probe(slot, self.loss.trails(now, slot), self.jammers, &self.tuning),
             Direction::Down => self.downlink.wants_probe(slot, self.jammers, &self.tuning),
         }
     }

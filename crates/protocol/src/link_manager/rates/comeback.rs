@@ -63,6 +63,11 @@ impl Comeback {
         self.usual.is_some()
     }
 
+    /// Whether the rate has fallen from more than this, and has yet to come back.
+    pub fn is_from_over(&self, kbit_s: u32) -> bool {
+        self.usual.is_some_and(|usual| usual.kbit_s.is_none_or(|usual| usual > kbit_s))
+    }
+
     pub fn put_off(&mut self) {
         self.calm_since = None;
     }

@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 const RESEND: Time = Time::from_millis(150);
 /// The pongs that are kept to compare with, and the pings that follow each loss closely.
 const RECENT: usize = 128;
+/// With no pong overtaken for this long, which links were says nothing of the next.
+const TRAILS_FOR: Time = Time::from_secs(5);
 /// The estimate is one of these, so that peers need seldom be told.
 const STEPS_PER_MILLE: [u8; 6] = [5, 10, 15, 20, 30, 50];
 
@@ -30,6 +32,7 @@ pub(super) struct LossMeter {
     packets: usize,
     resent: usize,
     pongs_since_loss: Option<usize>,
+    last_loss_at: Time,
     per_mille: u8,
 }
 
@@ -47,6 +50,11 @@ impl LossMeter {
     /// Whether the link's last pong waited for TCP.
     pub fn has_resent(&self, slot: Slot) -> bool {
         self.trials.get(&slot).is_some_and(|trial| trial.was_resent)
+    }
+
+    /// The same, while pongs are still being overtaken.
+    pub fn trails(&self, now: Time, slot: Slot) -> bool {
+        now < self.last_loss_at + TRAILS_FOR && self.has_resent(slot)
     }
 
     pub fn on_ping_behind(&mut self, slot: Slot, frame_bytes: usize) {
@@ -67,6 +75,7 @@ impl LossMeter {
         self.recent.drain(..usize::from(self.recent.len() >= RECENT));
         self.recent.push_back((pinged_at, pinged_at + lag));
         self.pongs_since_loss = if was_resent { Some(0) } else { self.pongs_since_loss.map(|pongs| pongs + 1) };
+        self.last_loss_at = self.last_loss_at.max(if was_resent { pinged_at + lag } else { Time::ZERO });
 
         let trial = Trial { packets: 2 + following, was_resent };
         let last = self.trials.insert(slot, trial).unwrap_or(Trial { packets: 0, was_resent: false });

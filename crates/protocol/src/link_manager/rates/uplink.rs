@@ -5,7 +5,7 @@ use super::controller::{Controller, DOUBLE, Observation, percent_of};
 use super::handshakes::Bound;
 use super::probes::{Probes, Round, Timing};
 use crate::Time;
-use crate::pacer::{Pacer, kbit_s, time_to_send};
+use crate::pacer::{Pacer, bytes_in, kbit_s, time_to_send};
 use crate::tuning::RateTuning;
 use splitmesh_flow::Slot;
 use std::collections::VecDeque;
@@ -117,8 +117,12 @@ impl Uplink {
         self.anchor = None;
     }
 
-    pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
-        self.probes.is_due(self.sent, slot, jammers)
+    /// A loss on this line strikes any link, and a queue at a relay the same links again. Both have pongs overtaken, and
+    /// only a loss ends at a lower rate. So after a deep fall, a link that `trails` lets others go first.
+    pub fn wants_probe(&self, slot: Slot, trails: bool, jammers: usize, tuning: &RateTuning) -> bool {
+        let fallen_kbit_s = self.controller.kbit_s_if_far_down(tuning).filter(|_| trails);
+        let further = fallen_kbit_s.map_or(0, |kbit_s| bytes_in(tuning.long_queue * 2, kbit_s) as u64);
+        self.probes.is_due(self.sent.saturating_sub(further), slot, jammers)
     }
 
     /// The next is due after `spacing` more bytes.

@@ -189,7 +189,7 @@ impl Model {
     /// The jammers are next to each other, so that one round can hold them all.
     fn probe(&mut self, direction: Direction, relay: u16) -> Option<Time> {
         let slot = Slot { operator: OperatorId(0), index: relay };
-        if self.is_pinged[usize::from(relay)] || !self.rates.wants_probe(direction, slot) {
+        if self.is_pinged[usize::from(relay)] || !self.rates.wants_probe(self.now, direction, slot) {
             return None;
         }
         self.is_pinged[usize::from(relay)] = true;

@@ -106,3 +106,8 @@ The fix was not run on real processes. It sends more into relays that are late, 
 workloads/sample_host.py /srv/lab --start-at UNIX_S --seconds 615 > samples.jsonl     # on every host, beside the lab
 SEEDS=21,22,23 cargo test -p splitmesh-lab --test sim sweep_of_late_relays -- --ignored --nocapture
 ```
+
+## A second question for more machines
+
+On machines that have room, and with the two fixes, do the calm minutes and the outage hold? What is left of headquarters' low intake, and of its crawl?
+The first run cannot say, since its machines were full. This one has 96 of 2 cores for relays, which halves each tunnel's packets, 80 of 4 for offices, and six of 8. That is 512 cores for relays and offices, so it cannot meet the target of 368.

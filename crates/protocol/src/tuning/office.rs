@@ -199,6 +199,12 @@ impl OfficeTuning {
         self.stall + self.queue_target
     }
 
+    /// The most that late relays add to the wait for a receipt. Pongs that are later still have mostly met TCP's back-off,
+    /// which other lanes need not share. A queue that long shows in the peer's own lag.
+    pub(crate) fn longest_patience(&self) -> Time {
+        self.heartbeat / 2
+    }
+
     pub(crate) fn work_of(&self, frames: usize, bytes: usize) -> usize {
         frames.saturating_mul(self.frame_work).saturating_add(bytes)
     }

@@ -67,7 +67,7 @@ impl LastSent {
 
     /// The same, or later if relays are.
     pub fn overdue_at(&self, cx: &Context, lag: Time) -> Time {
-        self.ack_due(lag).max(self.ack_due + cx.links.patience(cx.now))
+        self.ack_due(lag).max(self.ack_due + cx.links.patience(cx.now).min(cx.tuning.longest_patience()))
     }
 }
 

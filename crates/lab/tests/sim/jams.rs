@@ -182,6 +182,13 @@ fn a_busy_network_recovers_from_a_silent_operator_half_speed_and_dropped_links_a
     assert_recovers_under_load(3, Fault::AllAtOnce);
 }
 
+/// Expected to fail: links that TCP's back-off has made dumb stay in use. About one seed in seven shows it.
+#[test]
+#[should_panic(expected = "it jams")]
+fn a_busy_network_recovers_from_three_faults_at_once_though_tcp_backs_off() {
+    assert_recovers_under_load(28, Fault::AllAtOnce);
+}
+
 /// Expected to fail: pings for the relays' votes, which no budget may hold, keep the forwarder full.
 #[test]
 #[should_panic(expected = "it jams")]

@@ -7,7 +7,7 @@ another channel must not wait for either.
 import time
 
 from rig.disks import own_disk
-from rig.files import File, speed_up, stopped_halfway
+from rig.files import File, slow_down, speed_up, stopped_halfway
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, run, within
@@ -21,7 +21,8 @@ def test():
     abandoned = stopped_halfway(a, b, 48, 24)
     a.start()
     a.json("DELETE", f"/v1/messages/{abandoned.id}")
-    speed_up(a)
+    # The note must come while the file is unfinished. A whole one that nobody collects fills its sender's share.
+    slow_down(a)
     file = File(a, b, 52, "&channel=own" * CONTROL)
     # Behind the note, the file would rightly lack the 16 MiB that it must spare to begin.
     ends = time.monotonic() + 120
@@ -31,6 +32,7 @@ def test():
     note = a.send(b, bytes(3 * MIB), "&channel=other&priority=bulk")
     if not within(lambda: a.state(note) == "delivered", ends - time.monotonic()):
         return f"a note on another channel reads {a.fate(note)}"
+    speed_up(a)
     if not file.arrives(240):
         return f"the next file reads {file.fate()}"
 

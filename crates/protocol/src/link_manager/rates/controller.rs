@@ -112,10 +112,10 @@ impl Controller {
         self.draining.is_some()
     }
 
-    /// A fast link's rate, while that is further under its usual one than one fall can take it.
+    /// The rate of a link that is declared fast, while that is further under its usual one than one fall can take it.
     pub fn kbit_s_if_far_down(&self, tuning: &RateTuning) -> Option<u32> {
         let far_above = |kbit_s: u32| kbit_s.saturating_mul(tuning.steepest_fall).max(tuning.fast_kbit_s);
-        self.kbit_s.filter(|kbit_s| self.comeback.is_from_over(far_above(*kbit_s)))
+        self.kbit_s.filter(|kbit_s| self.declared_kbit_s.is_some() && self.comeback.is_from_over(far_above(*kbit_s)))
     }
 
     pub fn is_as_declared(&self) -> bool {

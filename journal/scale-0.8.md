@@ -88,7 +88,10 @@ A real loss strikes any link, so choosing links hides none. No relay is twice in
 Bold runs ended with mail unread, which counts as far as it had waited. The later build also has trains that span channels. All these seeds served to choose the rule. Three new ones gave a p90 of 3.7, 4.3 and 3.9 s, and a longest wait of 9.0, 6.8 and 7.3.
 Earlier forms left single pairs stalled for 16 s on some seeds, which was not traced. Some runs have rescues, with the rule and without.
 
-The fix was not run on real processes. It sends more into relays that are late, which in a true overload of theirs the collapse had spared them.
+**That form slows the return after a true queue.** It passed the test above on its one seed by chance. On 60285b49, five seeds gave up to 1.28 and 1.98 times the control's wait, against 1.04 without the rule.
+A trial also asked that the last late round was out of turn and had a pong within 120 ms, which no true queue allows. That gave at most 1.04 on eleven seeds. Among late relays its p90 was under 5 s on nine seeds of ten, and 13 s on one.
+
+The rule was not run among late relays on real processes. It sends more into relays that are late, which in a true overload of theirs the collapse had spared them.
 
 ### Wrong guesses
 
@@ -111,3 +114,35 @@ SEEDS=21,22,23 cargo test -p splitmesh-lab --test sim sweep_of_late_relays -- --
 
 On machines that have room, and with the two fixes, do the calm minutes and the outage hold? What is left of headquarters' low intake, and of its crawl?
 The first run cannot say, since its machines were full. This one has 96 of 2 cores for relays, which halves each tunnel's packets, 80 of 4 for offices, and six of 8. That is 512 cores for relays and offices, so it cannot meet the target of 368.
+
+**All was read, with no breach, and the waits still missed both targets.** It is one run of 60285b49 with thin LTO, on seed 82002, and took 147 core-hours. Both the code and the machines differ from the first run's, so it does not show what either gained.
+We started 14 machines more, and left out those whose hosts took most in a test of 7 s. That helped little, since the hosts' load moved about.
+
+| measure | target | first run | second |
+| --- | --- | --- | --- |
+| cores for relays and offices | 368 | 368 | **512** |
+| unread; breaches | 0; 0 | 50,753; 1 | 0 of 3,334,422; 0 |
+| longest stall, s: before the cut; in the 10 s after it; later | 10 | 49; 127; 364 | **13; 15; 28** |
+| messages that stalled for over 10 s | 0 | 322,913 | **12,397** |
+| p50, ms | | 1,042 | 225 |
+| p50 to `accepted` at headquarters, ms: all; before the cut | 45 | 211; 150 | **104; 88** |
+| a member's peak memory, MB | 512 | 518 | 434 |
+| % idle, and taken by the host: relays' machines | | 17, 19 | 26, 16 |
+| offices' | | 13, 14 | 41, 11 |
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **p99 over the floor** | 3.35 | 2.69 | 4.51 | 3.68 | 10.2 | 45.3 | 5.47 | 11.6 | 2.19 | 5.22 |
+| the same for the mail that no busy host touched | 1.70 | 1.58 | 1.53 | 1.54 | 1.93 | 10.6 | 1.90 | 1.81 | 1.65 | 1.55 |
+| % of that mail over the limit: first contacts by satellite | 0.51 | 0.37 | 0.34 | 0.28 | 0.26 | 0.28 | 0.28 | 0.27 | 0.26 | 0.26 |
+| other mail by satellite | 0.52 | 0.55 | 0.47 | 0.53 | 0.67 | 0.58 | 0.64 | 0.63 | 0.75 | 0.58 |
+| headquarters' other mail | 0.21 | 0.09 | 0.05 | 0.04 | 1.74 | 9.31 | 1.53 | 1.32 | 0.26 | 0.11 |
+
+The second row only explains the first, and is no result. It leaves out the 39% of all mail for which the host took over 30% of either end's machine, or of any member's for headquarters' mail, within 5 s or so. We chose that rule after the run.
+
+- **Before the cut, busy hosts made the long stalls.** All 116 of over 10 s, and 99.9% of those over 2 s, are in that 39%. The rest stalled for 3.1 s at most. But no minute meets 1.5 even without them.
+- **What is left in calm is the satellite.** Its floor is 330 to 380 ms, the limit is 528, and mail between other offices takes 135 ms over its floor. A third of first contacts there still wait over 500 ms beyond theirs.
+- **One slow survivor holds headquarters up.** With a zone dark, all three voters are needed. From 305 to 335 s the host took 24 to 57% of one, and it dropped out of the view for 1.6 s. Intake fell from 109 MB/s to 57, the median to `accepted` rose to 500 ms,
+  and the longest was 19 s. That made the stall of 28 s. The backlog went in 30 s, at up to 165 MB/s. Most smaller rises in the dark also go with a survivor's host, as did that at the cut. So the first run's low intake is this, made lasting. Whether the window of work adds to it is still not known.
+- **No lasting crawl.** Headquarters' own mail stalled for 22 s at most, against 227. But repairs were rare here, so relays were seldom late, and the new rule for rates was probably hardly put to work. No metric gives an office's rates or its window, so neither was recorded.
+- **The member that returned with its disk took 23 s to serve,** against 3 s for the empty one. It took 30 s in the first run. That is not traced.

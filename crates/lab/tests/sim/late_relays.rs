@@ -12,7 +12,7 @@ const MACHINES: [u16; 47] = [
     69, 59, 55, 52, 45, 41, 34, 33, 32, 26, 25, 18, 17, 16, 16, 16, 14, 13, 12, 12, 11, 11, 10,
 ];
 
-fn log_normal(random: &mut fastrand::Rng, sigma: f64) -> f64 {
+pub fn log_normal(random: &mut fastrand::Rng, sigma: f64) -> f64 {
     (sigma * (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos()).exp()
 }
 

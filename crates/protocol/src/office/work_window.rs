@@ -121,4 +121,19 @@ mod tests {
         window.on_durable(2);
         assert!(window.has_room(200) && window.delay(&tuning).is_zero());
     }
+
+    #[test]
+    fn late_pongs_narrow_only_the_work_that_still_needs_the_processor() {
+        let tuning = OfficeTuning::default();
+        let (mut window, quarter) = (WorkWindow::new(tuning.least_work), tuning.least_work / 4);
+        (1..=4).for_each(|command| window.on_delivery(command, quarter));
+        window.on_taken(quarter);
+        window.review(Time::ZERO, tuning.work_time, true, &tuning);
+        assert!(!window.has_room(quarter), "it is never wider than when calm");
+        window.on_durable(2);
+        window.review(Time::ZERO, Time::ZERO, true, &tuning);
+        assert!(window.has_room(quarter));
+        window.set_open(quarter);
+        assert!(!window.has_room(quarter));
+    }
 }

@@ -22,7 +22,7 @@ pub(super) struct WorkWindow {
     just_taken: usize,
     /// How long frames wait to be read. First windows among them are in no account yet.
     unread: Time,
-    /// The least width has proved too much for this office, and its crowd has yet to leave.
+    /// The least width has proved too much for its processor, and its crowd has yet to leave.
     is_slow: bool,
     /// Still to come or to be decoded.
     open: usize,
@@ -59,7 +59,10 @@ impl WorkWindow {
         let unread = taken as f64 * pong_lag.div_duration_f64(tuning.work_time);
         self.unread = if unread as usize > slight { pong_lag } else { Time::ZERO };
         self.is_slow = self.unread > tuning.crowded_delay() || self.is_slow && has_line;
-        self.width = taken.max(if self.is_slow { self.least.min(slight) } else { self.least });
+        // Deliveries wait for no processor. If they counted against what was taken, commits that outlast `work_time`
+        // would narrow the window at each round.
+        let most = if self.is_slow { taken.max(slight) + self.delivered } else { usize::MAX };
+        self.width = taken.max(self.least).min(most);
     }
 
     pub fn most_for_one(&self) -> usize {

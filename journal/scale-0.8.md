@@ -57,7 +57,7 @@ A new leader served after 0.95 s, and the empty member 5.5 s after its return. T
 
 ## Late relays pass for losses
 
-**Decision.** While an uplink of over 50 Mbit/s is under a quarter of its usual rate and pongs are being overtaken, a link whose last pong was overtaken is pinged only if no other has a frame within 240 ms of sending.
+**Decision.** While an uplink with a declared rate of over 50 Mbit/s is under a quarter of its usual rate and pongs are being overtaken, a link whose last pong was overtaken is pinged only if no other has a frame within 240 ms of sending.
 
 The run recorded no rates, so the cause is inferred from the simulator. `late_relays.rs` gives 47 machines of relays the round trips above, four times over, and lets each swing. A hub of 1,000 Mbit/s sends 50.
 A round whose pongs come out of turn counts as a loss, and takes 37% off the rate. That was meant to stop at a quarter, but each prompt round starts the count again, and three falls lower what is proven. With half the rounds late at any rate, **the rate walks down to under 1 Mbit/s.**
@@ -92,6 +92,21 @@ Earlier forms left single pairs stalled for 16 s on some seeds, which was not tr
 A trial also asked that the last late round was out of turn and had a pong within 120 ms, which no true queue allows. That gave at most 1.04 on eleven seeds. Among late relays its p90 was under 5 s on nine seeds of ten, and 13 s on one.
 
 The rule was not run among late relays on real processes. It sends more into relays that are late, which in a true overload of theirs the collapse had spared them.
+
+### Only where the rate is declared
+
+Once merged, the rule failed `a_rate_is_back…` after all, at 1.28 for 1.2. That was no unlucky draw. These are the worst ratios for an uplink that had truly been slow.
+
+| | no declared rate | declared |
+| --- | --- | --- |
+| no rule, five seeds | 1.04 | 1.00 |
+| the rule, the same seeds | **1.98** | 1.00 |
+| the rule for 1 s or 2.5 s after an overtaken pong, four seeds | **1.75; 1.94** | 1.00 |
+| only after a late round whose first pong was prompt, eleven seeds | 1.04. Among late relays, p90 was 13 s on one seed of ten. | |
+| **only with a declared rate,** ten seeds | 1.04 | 1.00 |
+
+A declared rate is the one reason to doubt a deep fall, and it leaves the figures above as they are. Links with none can still walk down. The second run had the rule for all links, and declared every rate.
+With or without the rule, a *downlink* with no declared rate stays twice as slow on two seeds of those ten, which is not traced.
 
 ### Wrong guesses
 

@@ -51,7 +51,7 @@ Stalls of over 10 s between other offices were 0.6% of their mail. Over half wer
 A new leader served after 0.95 s, and the empty member 5.5 s after its return. The other dark member took 30 s to catch up, of which 25 went on one step that we did not trace.
 
 - **No jam of control frames.** Offices' control bytes rose from 16 MB/s to 22, and relays' packets not at all. The median between other offices went from 0.4 s to between 0.6 and 2 s, as it had also done before the cut. 0.6's burst is gone.
-- **Headquarters read 84 MB/s of the 109 offered, and later 52 to 76.** The member with half its processors was one of three voters left, and commits took 0.2 to 1 s. We think that the window of work then binds, since it allows for half a second. **That was not reproduced, and is open.**
+- **Headquarters read 84 MB/s of the 109 offered, and later 52 to 76.** The member with half its processors was one of three voters left, and commits took 0.2 to 1 s. We think that the window of work then binds, since it allows for half a second. [The simulator has since shown a collapse of that kind](slow-commits.md).
   Senders in line were served unevenly: single country offices had 1,500 messages queued, while field offices waited 6 s.
 - **Headquarters' own mail stalled for up to 227 s.** One member with a third of its processors idle sent 30, 19, 15, 11, 6 and 4 MB/s within 40 s, and took two minutes to recover. The next section is about that.
 

@@ -1,7 +1,8 @@
 # Slow commits and the window of work
 
-**Decision.** Late pongs narrow only the part of [the window](window-of-work.md) that still needs the processor. A delivery that waits for its commit counts as one frame with its body.
-With commits of a second, four simulated members then read all of the 107 MB/s offered, where they read 40. Neither change has run on real processes.
+**Decision.** Late pongs narrow only the part of [the window](window-of-work.md) that still needs the processor. With commits of a second, a simulated member then reads 26 MB/s of 27, where it fell to 4 or 5. It has not run on real processes.
+
+A second change, the *smaller charge*, counted a delivery that waits for its commit as one frame with its body. It is commit 31932d18, and was taken out again: it gains 1 to 3 MB/s more, but [doubles urgent mail's wait](#what-it-costs) before a slow store, and triples the memory in use there.
 
 ## The problem
 
@@ -26,7 +27,7 @@ A member with `memory_mb` at 256 has 123 MiB for receiving. By Little's law its 
 | the narrowed window | 4 MiB, and one grant | over 1.5 MB | over 1.5 | 4 to 5 |
 | **memory: a quarter may wait for the disk** | 31 MiB | 32 MB | **32** | 35 |
 
-Each bound is passed by what was granted before it was reached. So memory now binds, and four members keep up with 109 MB/s until commits take about 1.3 s.
+Each bound is passed by what was granted before it was reached. So the window binds, at commits of about a second. With the smaller charge memory would, and four members would keep up with 109 MB/s until commits take about 1.3 s.
 
 ## What each change gains
 
@@ -51,7 +52,7 @@ Four members, with 500 senders, commits of 1 s and the same late relays, on a fo
 | before | 40 | 11,491 | 63 |
 | both | 110 | 890, about what is on its way | 48 |
 
-`slow_commits.rs` has a quarter of one member's size. There the smaller charge alone also passes both tests, so a unit test holds the first change.
+`slow_commits.rs` has a quarter of one member's size. With commits of a second it reads 82% of its offer, and over 95% with the smaller charge, whose test went with it.
 
     SEEDS=101,102,103 cargo test -p splitmesh-lab --test sim sweep_of_slow_commits -- --ignored --nocapture
 

@@ -49,12 +49,6 @@ fn percent_read(seed: u64, commit: Duration, late: Duration) -> usize {
     100 * read / traffic[offered_before..].iter().map(|message| message.bytes).sum::<usize>()
 }
 
-#[test]
-fn a_member_whose_commits_take_a_second_reads_what_it_is_offered() {
-    let percent = percent_read(1, seconds(1), Duration::ZERO);
-    assert!(percent >= 95, "{percent}%");
-}
-
 /// Late pongs take away the window's least width while senders wait. It must not then shrink with every commit.
 #[test]
 fn a_member_that_slow_commits_overload_regains_its_rate_after_late_pongs() {

@@ -420,8 +420,7 @@ impl Receiver {
         if self.cursors.awaits_erased(place, need.and_then(|need| need.piece)) {
             return false;
         }
-        // Its frames are done with. What is left is one command, with its body.
-        let work = self.transfers.work_of(place, cx.tuning).min(cx.tuning.work_of(1, len));
+        let work = self.transfers.work_of(place, cx.tuning);
         let Some((seq, content)) = self.transfers.take(place) else { return false };
         cx.room.inbox = cx.room.inbox.saturating_sub(need.map_or(0, |need| need.disk));
         self.cursors.deliver(cx, due, incoming_id(cx, place, seq), content, era);

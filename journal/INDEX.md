@@ -26,6 +26,7 @@ Each replaces what earlier pages say of its subject.
 | [members-read](members-read.md) | Why members' readers starved: the window, the shorter barrier, and long polls |
 | [cold-code](cold-code.md) | A message's CPU is mostly cold misses: huge pages, skipped turns, and what binds |
 | [invitations](invitations.md), [support](support.md) | Joining through a listener that nobody trusts; asking another office in shares |
+| [second-growth-of-0.8](second-growth-of-0.8.md) | What testers found in the later changes, and tests that pass by their seed |
 | [scale-0.8](scale-0.8.md), [slow-commits](slow-commits.md) | Twenty million an hour on many machines, and two collapses that it showed |
 | [patience-after-a-cut](patience-after-a-cut.md) | What the slowest mail waits for when three faults meet |
 | [early-offer](early-offer.md), [prices-on-fast-paths](prices-on-fast-paths.md) | A first contact's offer goes ahead of the challenge; narrower plans, built and taken out |

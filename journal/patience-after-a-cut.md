@@ -43,6 +43,8 @@ The longest wait in seconds. The test has seed 3.
 **These differences are within the noise, and the worst seed is worse.** The case for the change is the trace: a repair that is known to be needed was withheld for seconds. The test can fail again at any change of the draws, about one time in seven.
 Asking one witness for each vote gained nothing by itself, so it stays out. On four bad seeds, leaving out pings for rates under strain, or reports to idle peers, gained nothing either.
 
+A second reader (a model) holds that the cap is outside R29, whose timeouts follow measured delay. Past one second this one follows only the peer's lag. It also finds the test's pass to be largely luck.
+
 **Our wrong guess** was that timers alone held the mail. With 0.5 s of patience one seed jammed, so patience is needed. Even with no doubt in relays, one seed passes 10 s.
 
 **Next to try:** keep pongs that TCP's back-off has held out of the estimate. Links that are still dumb would then leave plans and repairs within a second or two.

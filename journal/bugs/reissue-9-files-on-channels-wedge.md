@@ -16,4 +16,4 @@
 count that for a piece that is sent again. `tests/bugs/files/abandoned_file_stops_other_mail.py` is expected to fail.
 
 **That script later raced.** It now passes, but failed once in CI after large files became quicker. The file had arrived whole before the note, and 52 MiB that nobody collects rightly fill their sender's share. With the note 3 s late, the earlier build failed too.
-The sender's line now stays slow until the note is delivered, which happens at 12 MiB of the file. The verdicts and limits are the same.
+The sender's line now stays slow, so the note is delivered at 12 MiB of the file. The verdicts and limits are the same. A second reader (a model) found a first version looser, since it restarted the sender to speed the rest up.

@@ -40,7 +40,13 @@ async function labelsAndRefusals() {
   assert.deepEqual(await Promise.all(refused.map(codeOf)), Array(3).fill("unknown_recipient"));
   assert.equal(await around[1], await around[3]);
   assert.equal(await codeOf(hq.send(FIELD, "y", { channel: "js-odd", key: `js-${FIELD}` })), "idempotency_conflict");
-  assert.equal(await codeOf(new Office(places.field.api, "wrong").send(HQ, "")), "unauthorized");
+  for (const addresses of [places.field.api, places.members]) {
+    const sendWithWrongToken = () => codeOf(new Office(addresses, "wrong", { patienceS: 0 }).send(HQ, ""));
+    let code;
+    // A member that does not serve just then cannot tell.
+    while ((code = await sendWithWrongToken()) === "unavailable") await sleep(200);
+    assert.equal(code, "unauthorized");
+  }
   assert.equal(
     await codeOf(new Office({ socket: "no.sock" }, "any", { patienceS: 0.1 }).send(FIELD, "")),
     "unavailable",

@@ -48,7 +48,11 @@ def labels_and_refusals() -> None:
     assert [code_of(it) for it in [*around[::2], hq.submit("nobody", file)]] == ["unknown_recipient"] * 3
     assert around[1].result() == around[3].result()
     assert code_of(hq.submit(FIELD, b"y", channel="py-odd", key="py-2")) == "idempotency_conflict"
-    assert code_of(Office(PLACES["field"]["api"], "wrong").submit(HQ, b"")) == "unauthorized"
+    for addresses in PLACES["field"]["api"], PLACES["members"]:
+        # A member that does not serve just then cannot tell.
+        while (code := code_of(Office(addresses, "wrong", patience_s=0).submit(HQ, b""))) == "unavailable":
+            time.sleep(0.2)
+        assert code == "unauthorized"
     assert code_of(Office(Path("no.sock"), "any", patience_s=0.1).submit(FIELD, b"")) == "unavailable"
     taken = take("py-odd", 4, Message.read)
     assert [it.id for it in taken] == [it.result() for it in [*sent, around[1]]]

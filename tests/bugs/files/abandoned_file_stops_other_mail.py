@@ -7,7 +7,7 @@ another channel must not wait for either.
 import time
 
 from rig.disks import own_disk
-from rig.files import File, slow_down, speed_up, stopped_halfway
+from rig.files import File, slow_down, stopped_halfway
 from rig.network import Network
 from rig.office import MIB
 from rig.verdict import CONTROL, run, within
@@ -32,7 +32,6 @@ def test():
     note = a.send(b, bytes(3 * MIB), "&channel=other&priority=bulk")
     if not within(lambda: a.state(note) == "delivered", ends - time.monotonic()):
         return f"a note on another channel reads {a.fate(note)}"
-    speed_up(a)
     if not file.arrives(240):
         return f"the next file reads {file.fate()}"
 

@@ -37,7 +37,7 @@ The memory budget forbids that. A quarter of the default 40 MB is for sending, a
 | An upload reads its next piece while the last is stored. | The read's part of each piece's time. Not measured apart. |
 | A large body keeps a little padding. | One copy of each piece at the recipient. Not measured apart. |
 
-**The target of 5 s is missed.** The wait was not timed on a quiet machine. With a load of 80 to 120 on 32 cores, the last build took 14.4 s in one run, earlier ones 17 to 20, and the old one 27.
+**The target of 5 s is missed.** [A quiet machine](where-the-time-goes.md#files-channels-and-backlogs) later took 10 to 13 s. With a load of 80 to 120 on 32 cores, the last build took 14.4 s in one run, earlier ones 17 to 20, and the old one 27.
 CPU in all, with the relays', fell from 34 s to 23. The sender's resident size grew by 39 MB and the recipient's by 27, against about 30 and 20 before. `overloaded_office_passes_memory`, with a budget of 16 MB,
 grows by 26 to 33 MB and grew by 22 to 28.
 

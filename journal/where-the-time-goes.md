@@ -1,9 +1,116 @@
 # Where the mission's time goes
 
+**The mission's median fell by 8 to 10%, to 1.83 to 1.91 times its limit. Its p99 did not move, at 1.37 to 1.44 times. Both miss their targets.**
+Short shares reach 1.5 and 1.10 to 1.16, for a weaker promise. One machine no longer trails 0.7 in a flood, and three members match it in memory but not on a disk.
+
+## After early offers: c3ca48b7 and 60285b49
+
+The machines are virtual AMD EPYCs of 32 cores that ran nothing else, on hosts with other tenants. All builds have thin LTO. Versions ran in turn, the older first, and no run is left out.
+
+| machine | older | newer | what | seeds |
+| --- | --- | --- | --- | --- |
+| first | 5324dbd4 | c3ca48b7 | the mission, a large file, channels | 94001 to 94003 |
+| second | 0.7, aee0668b | 60285b49 | floods, a large file, backlogs | 94011 to 94013 for floods |
+| third | 0.7, for one machine's flood only | 60285b49 | floods in memory, short shares, clients | 94021 to 94023 for floods, 94001 to 94003 for the mission |
+
+**Not timed again:** the mission warm, on disk or at more load, slow syncs, long polls, the jam and NATS. Nor were commits after 60285b49, which change the window of work and the uplink's rate.
+
+### Full and short shares
+
+    workloads/where_time_goes.py --seed N --scratch /dev/shm
+
+For short shares, `--lab` named a script that adds `--sharing short` to the lab's arguments. Every run read all of its 22,097, 22,118 or 21,944 messages, with no breach.
+The floor is 82, 83 and 81 ms at p50, and 1,102, 1,182 and 998 at p99. For full shares the median's ratio is over the whole run's floor, which is 82, 82 and 81.
+
+| | full, 5324dbd4 | full, c3ca48b7 | target | short, 60285b49 | target |
+| --- | --- | --- | --- | --- | --- |
+| p50, ms | 171; 166; 170 | 157; 150; 154 | | 123; 123; 120 | |
+| p90 | 469; 459; 437 | 411; 411; 387 | | 327; 329; 299 | |
+| p99 | 1,586; 1,620; 1,401 | 1,582; 1,618; 1,390 | | 1,259; 1,302; 1,155 | |
+| p50 over the floor | 2.09; 2.02; 2.10 | **1.91; 1.83; 1.90** | 1.7 | 1.50; 1.48; 1.48 | 1.75 |
+| p99 over the floor | 1.44; 1.37; 1.41 | **1.44; 1.37; 1.39** | 1.2 | 1.14; 1.10; **1.16** | 1.15 |
+| uplink bytes a byte | 1.69; 1.69; 1.70 | **1.70; 1.69; 1.70** | 1.65 | 1.28 in each | 1.30 |
+| CPU a message, ms | 33.6; 31.3; 31.3 | 33.5; 32.2; 32.6 | | 22.2; 22.8; 22.6 | |
+| syncs a message | 20.5; 20.4; 20.4 | **21.4** in each | 12 | 21.3 in each | |
+| p99 to `accepted`, ms | 14; 10; 44 | 11; 10; **53** | 50 | 11; 9; 15 | |
+
+- **The gain has a cost:** one more sync a message, and 0 to 4% more CPU. The commits between were not timed one by one, but [early offers](early-offer.md) are the change that was aimed at the median.
+- Early offers need the recipient's `blocked` to be known, and the lab enrols every office so. A network that leaves it unknown does not get them.
+- Short shares ran on another machine and a later commit, so their 30% less CPU is not of runs in turn. Their slowest hundredth is still large files, of 926 to 992 KB on average.
+
+### Floods
+
+The trials of `bench/beside-nats/beside_nats.py --case flood --no-nats` were called one by one, to give them new seeds. In each cell the first three are of the second machine, and any others of the third.
+
+| collected a second | 0.7 | 60285b49 |
+| --- | --- | --- |
+| **In memory:** one machine | 22,664; 20,670; 19,953; 23,297; 21,560; 21,932 | 13,021; 22,764; 21,814; 24,140; 22,451; 23,083 |
+| its CPU a note, µs | 252; 212; 292; 251; 270; 268 | 210; 242; 183; 190; 217; 221 |
+| three members | 5,535; 1,820; 1,954 | 8,542; 22,367; 22,422; 24,086; 25,471; 23,630 |
+| their CPU a note, µs | 1,994; 4,965; 5,079 | 497; 333; 332; 317; 307; 321 |
+| members over one machine (target 1.0) | 0.24; 0.09; 0.10 | **0.66**; **0.98**; 1.03; 1.00; 1.13; 1.02 |
+| **On one disk:** one machine | 23,044; 23,689; 23,489 | 15,129; 24,152; 22,649 |
+| its CPU a note, µs | 259; 203; 257 | 189; 226; 238 |
+| three members | 11,568; 9,262; 11,767 | 19,129; 22,396; 19,637 |
+| their CPU a note, µs | 705; 743; 422 | 347; 321; 346 |
+| members over one machine (target 1.0) | 0.50; 0.39; 0.50 | 1.26; **0.93**; **0.87** |
+
+- **The host disturbed the first turn of 60285b49.** Its cores waited 552 s for the host in 160 s, against 43 and 65 s in its other turns on that machine. 0.7's waited 2, 226 and 18 s. That probably explains the first figures, and the ratio of 1.26 means nothing.
+- **One machine's loss of 6 to 15% no longer shows.** In memory it is 4 to 10% above 0.7 in five pairs, and 43% below in the disturbed one. The ranges overlap, so no gain is claimed.
+  The loss was never traced, so it is not known whether [signatures in batches](signatures-in-batches.md) cured it or it was noise. The store's thread is the busiest, at 0.8 of a core.
+- Members on a disk collect no more than before: 19,100 to 22,400, against 20,900 to 23,000 [on other machines](#the-hard-cases).
+- The flood's hub has `memory_mb = 256`, so these runs say nothing of a default member, which now gives mail less memory.
+
+### Files, channels and backlogs
+
+    taskset -c 0-5 bench/scripts/time_file.py --runs 1
+    bench/scripts/time_channels.py --notes 80 --bytes 200
+    bench/scripts/time_behind_backlog.py BINARY lists     # and folder
+
+| | 5324dbd4 | c3ca48b7 |
+| --- | --- | --- |
+| 1 GiB, s (target 5) | 16.0; 24.6; 15.8 | **11.6; 10.5; 9.9** |
+| 80 notes on one channel, ms | 21; 36; 32 | 22; 22; 29 |
+| on 80 channels | 717; 718; 718 | 21; 23; 31 |
+
+Lists ran in memory and the folder on the disk, side by side on 16 cores each. A list's time is the median of nine requests.
+
+| | 0.7 | 60285b49 |
+| --- | --- | --- |
+| **1 GiB on a disk,** s (target 5) | 15.6; 18.3; 14.5 | **10.6; 10.5; 12.9** |
+| of that, to be accepted | 3.2; 4.0; 3.2 | 2.2; 2.1; 2.7 |
+| to become readable | 10.9; 12.7; 10.0 | 7.5; 7.4; 9.2 |
+| all nodes' CPU, s | 32; 38; 31 | 29; 30; 36 |
+| the sender's resident MB before; at most | 32; 58 to 61 | 47; 79 to 85 |
+| a synced copy, s | 0.5; 0.6; 0.5 | 0.6; 0.6; 0.7 |
+| **Three messages behind 150,000,** ms: a token's in the outbox | 246; 281; 250 | 2.1; 2.8; 2.5 |
+| a channel's there | 179; 189; 183 | 2.1; 2.4; 2.1 |
+| a token's in the history | 178; 182; 166 | 1.6; 1.5; 2.0 |
+| a part's in the inbox | 117; 123; 135 | 0.9; 1.5; 1.2 |
+| the quickest of all 13 lists, and the slowest | 0.4 and 281 | 0.4 and 2.8 |
+| **A file dropped behind 4,000,** s: it arrives | 22.0; 25.6; 23.9 | 5.9; 5.9; 5.8 |
+| it is in `sent/` | 63; 67; 65 | 6.9; 6.9; 6.8 |
+| the 4,000 are accepted | 17; 20; 19 | 18; 17; 18 |
+
+A file's gain is mostly from more threads, since its CPU hardly fell. 0.7's folder runs were stopped at 100 s, before their last step had ended.
+
+### Clients
+
+`bench/clients/time_clients.py` at 60285b49. [The first ratios](clients.md#rates) were of a busy machine.
+
+| notes a second, and over the bare API | Python | JavaScript |
+| --- | --- | --- |
+| send 200 B | 15,004; 13,916; 15,674 (0.76; 0.76; 0.74) | 13,575; 11,815; 13,642 (0.88; 0.95; 0.94) |
+| consume 200 B | 22,963; 18,822; 22,403 (0.84; 0.78; 0.80) | 22,147; 23,387; 21,246 (0.92; 0.84; 0.67) |
+| send 4 KB | 10,468; 10,412; 12,114 (0.77; 0.77; 0.94) | 11,224; 9,959; 9,881 (1.05; 1.07; 0.89) |
+| consume 4 KB | 20,515; 18,717; 20,415 (0.78; 0.86; 0.78) | 17,378; 20,969; 19,542 (0.69; 0.91; 0.70) |
+
+## Before early offers: 97feed7b to c0c6ce00
+
 **The mission's p99 is 1.33 to 1.46 times its limit, and its median 2.1 times. Both are as in 0.7.** Nodes mostly wait for the network, so 15 to 22% less CPU shortens no wait.
 One shared disk still makes p99 up to 20 times the limit, and one machine is full between two and three times the load. What has changed is the hard cases: saturated members, slow disks, long polls and the jam.
 
-## How it was timed
+### How it was timed
 
     workloads/where_time_goes.py --seed N --scratch /dev/shm --lab BUILD/splitmesh-lab
 
@@ -21,7 +128,7 @@ Since e7a68a06 the lab's nodes log without a thread, and the machine has 29,500,
 
 **Not run:** the unshaped mission, and anything on several machines.
 
-## The mission in memory
+### The mission in memory
 
 22,133, 22,097 and 22,279 messages.
 
@@ -71,12 +178,12 @@ The rest is waiting for mail or for a peer.
 **[Huge pages](cold-code.md) work on AMD, and save 9, 3 and 5% by themselves,** where a busy Xeon without link-time optimisation showed 15 to 20. Nodes had 32 to 36 MiB of `FilePmdMapped`.
 The control is the same program run from `tmpfs`, where they had none. It always ran second. The added resident memory is the lab's program, held once for the machine.
 
-### Warm
+#### Warm
 
 One run of c0c6ce00 with `--warm`, on a fourth machine, with seed 93013. One message in ten was a first contact, and not four. All was read, with no breach.
 p50, p90, p99 and the last were 150, 439, 1,550 and 9,417 ms, where the same seed cold had 171, 472, 1,669 and 10,467. That is **1.81 times the floor at p50 and 1.35 at p99, and the targets are 1.65 and 1.22.** 0.7 was not run warm.
 
-## The mission on one disk
+### The mission on one disk
 
 All 3,600 folders share one virtual disk, whose idle sync took 0.20 ms, and 0.36 at p99. The floor is 81 or 82 ms at p50, and 992, 1,089 and 1,077 at p99.
 
@@ -98,7 +205,7 @@ All 3,600 folders share one virtual disk, whose idle sync took 0.20 ms, and 0.36
 **No gain is shown.** 0.8 was better in two pairs and worse in one, and the ranges overlap. In its worst turn the cores waited 56 s for the host, and 2 s in its best. Five runs of six had next to no idle time, so small causes have large effects.
 A slower run merges more commits, so syncs and bytes compare badly here too.
 
-## At two to four times the load
+### At two to four times the load
 
 `--load L --links L --seconds 30`, in memory. One run each, of 0.8 alone.
 
@@ -115,7 +222,7 @@ A slower run merges more commits, so syncs and bytes compare badly here too.
 
 This is still the machine's limit: three times the load needs 37 cores. **The target of five times on one machine is missed.**
 
-## The hard cases
+### The hard cases
 
 | | 0.7 | 0.8 | limit or target |
 | --- | --- | --- | --- |
@@ -146,7 +253,7 @@ The floods' trials were called one by one, to give them new seeds. 0.8's third o
 - **NATS JetStream wins the flood.** With three replicas that sync every write to the same disk, 2.15.1 collected 23,071 and 30,957 a second. The members, just before, collected 17,906 and 19,464: **0.78 and 0.63 times, where the target is 10.**
   With its default syncing it collected 39,885 in one run, which is all that was offered. Two more of its trials failed, one in the load generator and one as its cluster formed, and a third was not reached. NATS splits nothing into shares.
 
-## What stands in the way
+### What stands in the way
 
 1. **The median** is the only mark beyond twice the limit. It did not move when CPU fell by a fifth, so it is round trips and detours.
 2. **Syncs on a shared disk.** A message still takes 20, and headquarters waits for them. [They overlap now, but are hardly fewer](syncs-off-the-path.md).

@@ -80,25 +80,31 @@ fn a_send_that_may_have_taken_effect_is_not_called_refused() {
     assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
 }
 
+/// Checks that it arrives, and returns how many reads failed.
+fn deliver_past_a_failed_read_of(file: &'static str) -> usize {
+    let network = Network::start(SAFE_FLEET);
+    let (mut sender, disk) = on_faulty_disk(&network, 0);
+    let id = sender.send("office-1", &noise(1, 50_000));
+    // Enough to push the first one's row out of the log, and out of SQLite's cache.
+    for _ in 0..60 {
+        sender.batch("", &crate::harness::multipart((0..60).map(|_| ("To: office-2\r\n", vec![1])))).json(202);
+    }
+    sender.stop();
+    fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("loads"));
+    sender.start().unwrap();
+    let recipient = network.office(1);
+
+    let outcome = sender.get(&format!("/v1/messages/{id}?wait_s=60")).json(200);
+    assert_eq!(text(&outcome["state"]), "delivered", "{file}");
+    assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+    disk.failures()
+}
+
 #[test]
 fn a_failed_read_of_a_queued_message_is_tried_again() {
-    for file in [BODIES, "store.db"] {
-        let network = Network::start(SAFE_FLEET);
-        let (mut sender, disk) = on_faulty_disk(&network, 0);
-        let id = sender.send("office-1", &noise(1, 50_000));
-        // Enough to push the first one's row out of the log, and out of SQLite's cache.
-        for _ in 0..60 {
-            sender.batch("", &crate::harness::multipart((0..60).map(|_| ("To: office-2\r\n", vec![1])))).json(202);
-        }
-        sender.stop();
-        fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("loads"));
-        sender.start().unwrap();
-        let recipient = network.office(1);
-
-        let outcome = sender.get(&format!("/v1/messages/{id}?wait_s=60")).json(200);
-        assert_eq!((text(&outcome["state"]), disk.failures()), ("delivered".into(), 1), "{file}");
-        assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
-    }
+    assert_eq!(deliver_past_a_failed_read_of(BODIES), 1);
+    // A load does not always read the database's own file, and then meets no fault.
+    assert!((0..30).any(|_| deliver_past_a_failed_read_of("store.db") == 1), "no read of store.db failed");
 }
 
 #[test]

@@ -80,6 +80,42 @@ export class Tab {
     return within.getByRole("button", { name, exact: true }).click();
   }
 
+  /** The second half of a double click, however long after the first. */
+  async clickAgain() {
+    // Firefox's driver ignores the count, and goes by its own clock.
+    const count = `Object.defineProperty(MouseEvent.prototype, "detail", { value: 2, configurable: true }); 0`;
+    if (isFirefox) await this.page.evaluate(count);
+    await this.page.mouse.down({ clickCount: 2 });
+    await this.page.mouse.up({ clickCount: 2 });
+    if (isFirefox) await this.page.evaluate("delete MouseEvent.prototype.detail");
+  }
+
+  /**
+   * Only for Chromium: Firefox's driver can neither touch nor date its events.
+   * @param {number} x
+   * @param {number} y
+   * @param {number} timestamp In seconds.
+   */
+  async tap(x, y, timestamp) {
+    const driver = await this.page.context().newCDPSession(this.page);
+    // A finger that waited for a slow page would make a long press.
+    await Promise.all([
+      driver.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x, y }], timestamp }),
+      driver.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp: timestamp + 0.05 }),
+    ]);
+  }
+
+  /** Waits until the page has asked the office for news, and has had the answer. */
+  async refreshed() {
+    for (let times = 0; times < 2; times++) await this.proxy.treat(/^GET \/v1\/mail\?/, "pass");
+  }
+
+  /** No hand is quick enough to reload while the page still encrypts what was last done. */
+  async reload() {
+    await until(() => this.page.evaluate("window.encryptions === 0"));
+    await this.page.reload();
+  }
+
   /** @param {"inbox" | "drafts" | "sent" | "removed" | "fleet"} name */
   folder(name) {
     return this.page.locator(`nav a[href="#${name}"]`).click();
@@ -209,7 +245,9 @@ export async function newTab(office, { width = 1200, locale = "en-GB", hasTouch 
   const proxy = await new Proxy(office.api).start();
   proxies.push(proxy);
   const page = await browser.newPage({ viewport: { width, height: 720 }, locale, hasTouch });
-  page.setDefaultTimeout(PATIENCE_MS);
+  page.context().setDefaultTimeout(PATIENCE_MS);
+  await page.addInitScript(keepClicksWhole);
+  await page.addInitScript(countEncryptions);
   page.on("pageerror", (error) => complaints.push(error.message));
   page.on("console", (entry) => /Content.Security|Trusted/.test(entry.text()) && complaints.push(entry.text()));
   page.on("request", (request) => {
@@ -223,11 +261,42 @@ export async function newTab(office, { width = 1200, locale = "en-GB", hasTouch 
   return new Tab(page, proxy);
 }
 
+/** A banner that comes or goes between a press and its release would move the control from under the pointer. */
+function keepClicksWhole() {
+  addEventListener("pointerdown", ({ target, pointerId }) => {
+    if (target instanceof Element) target.setPointerCapture(pointerId);
+  });
+}
+
+function countEncryptions() {
+  const counter = Object.assign(window, { encryptions: 0 });
+  if (!crypto.subtle) return;
+  const encrypt = crypto.subtle.encrypt.bind(crypto.subtle);
+  crypto.subtle.encrypt = (...args) => (counter.encryptions++, encrypt(...args).finally(() => counter.encryptions--));
+}
+
 /**
- * @param {import("playwright-core").Page} page
+ * Until its style has come, a page is not painted and takes no keys, yet the driver finds all of it visible.
+ * @param {Page} page
+ */
+export function tokenField(page) {
+  return page.locator(`body:is([data-screen="locked"], [data-screen="withdrawn"]) #token`);
+}
+
+/**
+ * Waits until the page shows either mail or the request for a token.
+ * @param {Page} page
+ */
+export async function asksForToken(page) {
+  await page.locator(`body:not([data-screen="starting"])`).waitFor();
+  return tokenField(page).isVisible();
+}
+
+/**
+ * @param {Page} page
  * @param {string} token
  */
 export async function unlock(page, token) {
-  await page.locator("#token").fill(token);
-  await page.locator("#token").press("Enter");
+  await tokenField(page).fill(token);
+  await tokenField(page).press("Enter");
 }

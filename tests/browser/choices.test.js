@@ -53,8 +53,7 @@ test("a double click on a draft does not press what opens beneath the pointer", 
   await tab.page.mouse.down();
   await tab.page.mouse.up();
   await tab.sees("Draft saved");
-  await tab.page.mouse.down({ clickCount: 2 });
-  await tab.page.mouse.up({ clickCount: 2 });
+  await tab.clickAgain();
   assert.ok(await tab.text.isVisible(), "the draft was sent");
   assert.equal((await items(owner)).length, 12);
 });
@@ -200,7 +199,7 @@ test("a file that a reload cut short says so, though the office lacked the last 
   await uploading;
   tab.proxy.treat(/PUT/, "drop request");
   await tab.text.fill("Last words");
-  await tab.page.reload();
+  await tab.reload();
   await tab.sees("Not fully attached");
 });
 
@@ -284,9 +283,10 @@ test("a file is saved though the office takes long over a part of it", async () 
   splitmesh(sender(), ["send", "--to", "office-2", "--filename", "survey.zip", "--wait"], bytes);
   const tab = await open(recipient());
   await tab.read("survey.zip");
-  tab.proxy.rule = (request) =>
-    sleep(/range: bytes=4194304-/i.test(request) ? 11_000 : 0, /** @type {const} */ ("pass"));
+  let delays = 0;
+  tab.proxy.rule = (request) => (request.includes("bytes=4194304-") ? (delays++, sleep(11_000, "pass")) : "pass");
   assert.ok((await tab.saved(() => tab.press("Save survey.zip"), bytes.length)).bytes.equals(bytes));
+  assert.ok(delays > 0);
 });
 
 test("a text with a file that can never fit stays a draft", async () => {

@@ -14,14 +14,6 @@ const sender = () => network.office(1);
 const recipient = () => network.office(2);
 const film = () => ({ name: "film.mp4", mimeType: "video/mp4", buffer: Buffer.alloc(2 ** 20) });
 
-/**
- * Waits until the page has asked the office for news, and has had the answer.
- * @param {import("./browser.js").Tab} tab
- */
-async function refreshed({ proxy }) {
-  for (let times = 0; times < 2; times++) await proxy.treat(/^GET \/v1\/mail\?/, "pass");
-}
-
 beforeEach(() => emptyInbox(recipient()));
 
 test("an open draft hears that another tab has dropped its file", async () => {
@@ -34,9 +26,8 @@ test("an open draft hears that another tab has dropped its file", async () => {
   await second.rows.getByRole("link").click();
   await second.press("Leave out film.mp4");
   await until(async () => (await items(owner))[0]?.files.length === 0);
-  await refreshed(first);
-  assert.ok(!/film\.mp4.*Draft saved/s.test(await first.page.locator("#compose").innerText()), "it shows it as saved");
   await first.sees("Another tab has changed");
+  assert.ok(!/film\.mp4.*Draft saved/s.test(await first.page.locator("#compose").innerText()), "it shows it as saved");
 });
 
 test("a link that met an outage does not open later in another's tab", async () => {
@@ -72,17 +63,13 @@ if (!isFirefox) {
       (it, top) => Object.assign(it.style, { position: "fixed", inset: `${top}px 0 auto` }),
       y - 20,
     );
-    const [driver, began] = [await tab.page.context().newCDPSession(tab.page), Date.now() / 1000];
-    const tap = async (/** @type {number} */ timestamp) => {
-      await driver.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x, y }], timestamp });
-      await driver.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp: timestamp + 0.05 });
-    };
-    await tap(began);
+    const began = Date.now() / 1000;
+    await tab.tap(x, y, began);
     await tab.sees("Draft saved");
-    await tap(began + 0.56);
-    await refreshed(tab);
+    await tab.tap(x, y, began + 0.56);
+    await tab.refreshed();
     assert.ok(await tab.text.isVisible(), "it was sent");
-    await tap(began + 2);
+    await tab.tap(x, y, began + 2);
     await tab.sees("Your message is stored");
   });
 }
@@ -114,8 +101,7 @@ test("an open reply shows its office's new name", async () => {
   await tab.sees("Draft saved");
   const delegate = join(network.dir, "keys/delegate");
   execFileSync(binary, ["delegate", "rename", "--dir", delegate, "office-3", "Goma", "--office", sender().dir]);
-  await refreshed(tab);
-  assert.ok((await tab.page.locator("#chosen").innerText()).includes("Goma"), "it shows the old one");
+  await tab.sees("Goma", tab.page.locator("#chosen"));
 });
 
 test("a search's results are not shown while it is typed, only to vanish when it begins", async () => {
@@ -133,7 +119,7 @@ test("a search's results are not shown while it is typed, only to vanish when it
     Object.assign(window, { setTimeout: real });
     return held;
   });
-  await refreshed(tab);
+  await tab.refreshed();
   assert.equal(await tab.rows.count(), 2);
   await endPause.evaluate((end) => end());
   await tab.lists(["Cholera"]);

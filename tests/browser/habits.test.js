@@ -47,7 +47,7 @@ test("urgent mail on another page is counted, and a subject keeps its direction 
   await until(async () => (await list(recipient(), "inbox")).length === 51);
   const tab = await open(recipient(), { width: 360 });
   await tab.sees("1 urgent", tab.page.locator("nav"));
-  assert.equal(await tab.page.locator("#unread-count").innerText(), "51");
+  await tab.sees(/^51$/, tab.page.locator("nav"));
   await tab.inspect("urgent-count");
   await tab.press("Urgent");
   await tab.lists([subject]);
@@ -59,7 +59,8 @@ test("a double click on Remove presses nothing else", async () => {
   for (const subject of ["kept", "gone"]) await deliver(sender(), recipient(), { subject });
   const tab = await open(recipient());
   await tab.page.getByLabel("Select gone").check();
-  await tab.page.getByRole("button", { name: "Remove" }).dblclick();
+  await tab.press("Remove");
+  await tab.clickAgain();
   await tab.lists(["kept"]);
   assert.equal(await tab.page.locator("#tools [aria-pressed=true]").count(), 0);
 });

@@ -68,6 +68,7 @@ test("a file that was being saved under the last link is not named", async () =>
 test("an Undo and a draft's last words reach the office before the next link takes the tab", async () => {
   const { tab, first, second } = await twoPeople();
   await tab.press("Remove");
+  await tab.sees("You can put it back");
   await tab.lists([]);
   await tab.write({});
   tab.proxy.treat(/^(PATCH|PUT)/, "drop request");
@@ -89,13 +90,14 @@ test("an Undo and a draft's last words reach the office before the next link tak
 test("what a reload cuts off waits for its writer, and the next person can read none of it", async () => {
   const { tab, first, second } = await twoPeople();
   await tab.press("Remove");
+  await tab.sees("You can put it back");
   await tab.lists([]);
   await tab.write({});
   tab.proxy.treat(/^(PATCH|PUT)/, "drop request");
   await tab.press("Undo");
   await tab.text.fill("The patient is well");
   await tab.sees("Not saved yet");
-  await tab.page.reload();
+  await tab.reload();
   await tab.sees("Not put back yet");
   assert.doesNotMatch(await tab.stored(), SECRET);
   await tab.press("Sign out");

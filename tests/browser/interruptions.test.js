@@ -27,20 +27,10 @@ for (const button of isFirefox ? [] : ["send", "discard"]) {
     // As in a longer list, the row lies where the button will be.
     await row.evaluate((it, top) => Object.assign(it.style, { position: "fixed", inset: `${top}px 0 auto` }), y - 20);
 
-    const driver = await tab.page.context().newCDPSession(tab.page);
     const began = Date.now() / 1000;
-    const tap = async (/** @type {number} */ offset, /** @type {number} */ timestamp) => {
-      await driver.send("Input.dispatchTouchEvent", {
-        type: "touchStart",
-        touchPoints: [{ x: x + offset, y }],
-        timestamp,
-      });
-      // A finger lifts a little before its click is made.
-      await driver.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp: timestamp + 0.05 });
-    };
-    await tap(6, began);
+    await tab.tap(x + 6, y, began);
     await tab.sees("Draft saved");
-    await tap(-6, began + 0.45);
+    await tab.tap(x - 6, y, began + 0.45);
     await tab.text.fill("still here");
     await tab.folder("drafts");
     await tab.sees("still here", row);
@@ -53,7 +43,7 @@ test("a name that is half typed under To outlives a reload, and is not called sa
   await tab.sees("Draft saved");
   await tab.to.fill("offi");
   assert.notEqual(await tab.page.locator("#draft-state").innerText(), "Draft saved");
-  await tab.page.reload();
+  await tab.reload();
   await tab.page.getByRole("option", { name: "office-2" }).waitFor();
   assert.deepEqual([await tab.to.inputValue(), await tab.subject.inputValue()], ["offi", "half"]);
 });
@@ -63,11 +53,12 @@ test("an Undo that is pressed during an outage outlives a reload", async () => {
   const tab = await open(recipient());
   await tab.page.getByLabel("Select wanted").check();
   await tab.press("Remove");
+  await tab.sees("You can put it back");
   await tab.lists([]);
   const caught = tab.proxy.treat(/^PATCH/, "drop request");
   await tab.press("Undo");
   await caught;
-  await tab.page.reload();
+  await tab.reload();
   tab.proxy.heal();
   await tab.lists(["wanted"]);
 });
@@ -78,7 +69,7 @@ test("the open draft comes back after a reload that found the office down", asyn
   await tab.sees("Draft saved");
   await tab.to.fill("offi");
   tab.proxy.treat(/./, "drop request");
-  await assert.rejects(tab.page.reload());
+  await assert.rejects(tab.reload(), /page\.reload/);
   tab.proxy.heal();
   await until(() =>
     tab.page.reload().then(
@@ -95,6 +86,7 @@ test("an Undo that the office has not answered says so, and the tab does not clo
   const tab = await open(recipient());
   await tab.page.getByLabel("Select wanted").check();
   await tab.press("Remove");
+  await tab.sees("You can put it back");
   await tab.lists([]);
   await Promise.all([tab.proxy.treat(/^PATCH/, "drop request"), tab.press("Undo")]);
   const mayClose = () => tab.page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true })));
@@ -113,7 +105,7 @@ test("a cancel that is pressed during an outage outlives a reload", async () => 
     await tab.press("Send");
     await tab.read("Second thoughts");
     await Promise.all([tab.proxy.treat(/\/cancel$/, "drop request"), tab.press("Cancel sending")]);
-    await tab.page.reload();
+    await tab.reload();
     tab.proxy.heal();
     await tab.sees("It was cancelled");
   });
@@ -135,6 +127,7 @@ test("each removal that the office has not answered says so, and has an Undo of 
   const undo = (/** @type {string} */ words) => tab.press("Undo", tab.page.locator(".notice", { hasText: words }));
   await undo("one: Not removed yet");
   tab.proxy.heal();
+  await tab.sees("Put back.");
   await tab.lists(["one"]);
   await undo("two: Removed");
   await tab.lists(["two", "one"]);
@@ -149,7 +142,7 @@ test("a discard that is pressed during an outage outlives a reload, with the dra
   await tab.text.fill("last words");
   await tab.press("Discard");
   await tab.sees("Unwanted: Not removed yet");
-  await tab.page.reload();
+  await tab.reload();
   await tab.sees("Unwanted: Not removed yet");
   tab.proxy.heal();
   await tab.sees("You can put it back");

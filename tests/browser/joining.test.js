@@ -14,12 +14,14 @@ const PASSPHRASE = "five random words or more";
 
 setUp(2);
 
+/** On a loopback host of this process's own, since any other test could be given a port of 127.0.0.1 meanwhile. */
 async function freeAddress() {
-  const server = createServer().listen(0, "127.0.0.1");
+  const host = `127.${128 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
+  const server = createServer().listen(0, host);
   await once(server, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
   await new Promise((resolve) => server.close(resolve));
-  return `127.0.0.1:${port}`;
+  return `${host}:${port}`;
 }
 
 /** @param {string[]} args */

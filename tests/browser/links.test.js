@@ -5,10 +5,21 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { executablePath, isFirefox, network, open, setUp, unlock } from "./browser.js";
+import { asksForToken, executablePath, isFirefox, network, open, setUp, tokenField, unlock } from "./browser.js";
 import { call, deliver, PATIENCE_MS, person, splitmesh, until } from "./network.js";
 
 setUp();
+
+/**
+ * Acts while no request has had its proof and is yet to come, since such a one is as good as sent.
+ * @param {import("./proxy.js").Proxy} proxy
+ * @param {() => unknown} action
+ * @returns {Promise<number>} The tokens seen by then.
+ */
+async function betweenRequests(proxy, action) {
+  const act = () => (action(), proxy.tokensSeen);
+  return until(() => (proxy.challengesSeen > proxy.tokensSeen ? undefined : act()));
+}
 
 test("the page shows nothing without its token, and keeps the token out of the address bar", async () => {
   for (const token of ["", "wrong"]) {
@@ -94,9 +105,8 @@ test("staff with personal links write to each other, and a reply finds its autho
 test("another program on the office's port is not given the token", async () => {
   const tab = await open(network.office(1));
   await tab.sees("Ready to send");
-  tab.proxy.treat(/./, "drop request");
+  const seen = await betweenRequests(tab.proxy, () => tab.proxy.treat(/./, "drop request"));
   await tab.sees("Not answering");
-  const seen = tab.proxy.tokensSeen;
   tab.proxy.target = network.office(2).api;
   tab.proxy.heal();
   await tab.sees("This page needs your token");
@@ -108,13 +118,7 @@ test("another program on the office's port is not given the token", async () => 
 test("nor is one that takes the port between two requests, so that none fails", async () => {
   const tab = await open(network.office(1));
   await tab.sees("Ready to send");
-  let seen = 0;
-  await until(() => {
-    // A request whose proof has been given is as good as sent.
-    if (tab.proxy.challengesSeen > tab.proxy.tokensSeen) return false;
-    [seen, tab.proxy.target] = [tab.proxy.tokensSeen, network.office(2).api];
-    return true;
-  });
+  const seen = await betweenRequests(tab.proxy, () => (tab.proxy.target = network.office(2).api));
   await tab.sees("This page needs your token");
   assert.equal(tab.proxy.tokensSeen, seen);
   tab.proxy.target = network.office(1).api;
@@ -163,9 +167,9 @@ test("signing out locks each tab of that link, and a reload does not open it", a
   await other.getByText("Ready to send").waitFor();
   await tab.press("Sign out");
   for (const page of [tab.page, other]) {
-    await page.locator("#token").waitFor();
+    await tokenField(page).waitFor();
     await page.reload();
-    await page.locator("#token").waitFor();
+    await tokenField(page).waitFor();
   }
   assert.doesNotMatch(await tab.stored(), /page~/);
 });
@@ -180,6 +184,7 @@ test("the browser's history has the page, and not its token", { skip: isFirefox 
   const args = ["--disable-gpu", "--disable-quic"];
   const browser = await chromium.launchPersistentContext(profile, { executablePath, args });
   try {
+    browser.setDefaultTimeout(PATIENCE_MS);
     const page = await browser.newPage();
     await page.goto(address);
     await unlock(page, "mistyped");
@@ -212,8 +217,7 @@ test("a closed tab that is opened again asks for a token", { skip: isFirefox }, 
       await keyboard.send("Input.dispatchKeyEvent", { type: "rawKeyDown", ...key });
       return browser.pages().find((page) => page.url().startsWith(amina.api));
     });
-    await reopened.getByText("For Amina").or(reopened.locator("#token")).filter({ visible: true }).waitFor();
-    assert.ok(await reopened.locator("#token").isVisible(), "it shows her mail");
+    assert.ok(await asksForToken(reopened), "it shows her mail");
   } finally {
     await browser.close();
   }

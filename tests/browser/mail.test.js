@@ -81,7 +81,9 @@ test("a letter with files goes to two offices as one item, is answered, and its 
   await savesMap(writer);
 
   await writer.reader.getByText("How it is kept secret").click();
-  const { z, by_operator, worst_coalition } = (await list(sender(), "messages?state=collected"))[0]?.exposure ?? {};
+  // Each part has a plan of its own, and the page draws the text's.
+  const words = (await list(sender(), "messages?state=collected")).find(({ filename }) => !filename);
+  const { z, by_operator, worst_coalition } = words?.exposure ?? {};
   const drawn = await writer.reader
     .locator(".fill")
     .evaluateAll((all) => all.map((bar) => bar.getBoundingClientRect().width / (bar.parentElement?.clientWidth ?? 0)));
@@ -158,7 +160,7 @@ test("300 messages come newest first, and can be searched, filtered, paged and m
   assert.equal(await tab.page.evaluate(() => document.documentElement.scrollHeight), 720);
   await deliver(sender(), recipient(), { subject: "Flood", priority: "urgent" });
   await tab.sees("Flood", tab.rows.first());
-  assert.match(await tab.page.title(), /^\(301\)/);
+  await until(async () => (await tab.page.title()).startsWith("(301)"));
 
   await tab.press("Older");
   await tab.sees("Report 251 from", tab.rows.first());
@@ -203,6 +205,7 @@ test("the keyboard reaches everything in a few steps, and the focus stays", asyn
   await tabTo(/^Remove$/, 4);
   await page.keyboard.press("Enter");
   await until(async () => /Report 8 from/.test((await focused()) ?? "") && (await parts.rows.count()) === 9);
+  await page.getByText("You can put it back").waitFor();
   await tabTo(/^Undo$/, 4);
   await page.keyboard.press("Enter");
   await parts.rows.getByText("Report 9 from").waitFor();

@@ -98,6 +98,15 @@ export async function deliver(from, to, options, body = "words") {
   return id;
 }
 
+/**
+ * Waits until none of an office's mail is on its way, where it could arrive in a later test.
+ * @param {Office} office
+ */
+export function settled(office) {
+  const isMoving = (/** @type {Record<string, any>} */ { state }) => ["waiting", "sending"].includes(state);
+  return until(async () => !(await list(office, "messages")).some(isMoving));
+}
+
 /** @param {Office} office */
 export async function emptyInbox(office) {
   const ids = (await list(office, "inbox")).map(({ id }) => id);

@@ -2,7 +2,7 @@
 
 /** @import { IncomingMessage, ServerResponse } from "node:http" */
 /** @typedef {"pass" | "drop request" | "drop answer" | "cut answer" | "bad gateway" | ((json: string) => string)} Fate */
-/** @typedef {(request: string) => Fate | Promise<Fate>} Rule A request reads like "GET /v1/inbox?limit=1". */
+/** @typedef {(request: string) => Fate | Promise<Fate>} Rule A request reads like "GET /v1/inbox/1 bytes=0-9". */
 import { once } from "node:events";
 import { createServer, request as forward } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -77,7 +77,7 @@ export class Proxy {
   async serve(request, response) {
     const { method, url, headers } = request;
     const sent = await buffer(request);
-    const fate = await this.rule(`${method} ${url}`);
+    const fate = await this.rule(`${method} ${url} ${headers.range ?? ""}`.trim());
     this.tokensSeen += Number("authorization" in headers);
     this.challengesSeen += Number(url?.includes("challenge="));
     if (fate === "drop request") return response.destroy();

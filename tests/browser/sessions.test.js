@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { renameSync, rmSync } from "node:fs";
 import { test } from "node:test";
-import { network, open, setUp, unlock } from "./browser.js";
+import { asksForToken, network, open, setUp, tokenField, unlock } from "./browser.js";
 import { call, deliver, FAKE_TIME, items, person, splitmesh, until } from "./network.js";
 
 setUp(2);
@@ -148,8 +148,7 @@ test("signing out also locks a tab whose page is not running just then", async (
   await tab.press("Sign out");
   await until(async () => !(await tab.stored().catch(() => "page~")).includes("page~"));
   loading.release("pass");
-  await other.locator("#token, #write").filter({ visible: true }).waitFor();
-  assert.ok(await other.locator("#token").isVisible(), "it shows her mail");
+  assert.ok(await asksForToken(other), "it shows her mail");
 });
 
 test("signing out ends a copy of the credential, also over a restart, and no other session of that token", async () => {
@@ -161,8 +160,10 @@ test("signing out ends a copy of the credential, also over a restart, and no oth
   await tab.page.reload();
   await tab.page.getByText("Ready to send").waitFor();
   assert.equal(await status(renewed.renewal), 200);
+  // The page would take an office that is slow for one that is out of reach, and not wait for it.
+  await tab.page.evaluate("window.setTimeout = () => 0; 0");
   await tab.press("Sign out");
-  await tab.page.locator("#token").waitFor();
+  await tokenField(tab.page).waitFor();
   await restartAt(0);
   for (const credential of [copy, renewed.credential, renewed.renewal])
     assert.deepEqual([await status(credential), await status(credential, "session", "POST")], [401, 401]);

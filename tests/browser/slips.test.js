@@ -6,7 +6,7 @@ import { truncateSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { beforeEach, test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, emptyInbox, list, until } from "./network.js";
+import { call, deliver, emptyInbox, list, settled, until } from "./network.js";
 
 setUp();
 
@@ -14,7 +14,7 @@ const sender = () => network.office(1);
 const recipient = () => network.office(2);
 const countSent = async () => (await list(sender(), "messages")).length;
 
-beforeEach(() => emptyInbox(recipient()));
+beforeEach(() => settled(sender()).then(() => emptyInbox(recipient())));
 
 /**
  * @param {string} subject
@@ -34,10 +34,10 @@ test("Remove under a resting pointer takes the open message, whatever another ta
   await tab.reader.getByRole("button", { name: "Remove" }).hover();
   await call(recipient(), `inbox/${ids[2]}`, { method: "DELETE" });
   await tab.lists(["Note b", "Note a"]);
-  for (const clickCount of [1, 2]) {
-    await tab.page.mouse.down({ clickCount });
-    await tab.page.mouse.up({ clickCount });
-  }
+  await tab.page.mouse.down();
+  await tab.page.mouse.up();
+  await tab.clickAgain();
+  await tab.sees("You can put it back");
   await tab.lists(["Note a"]);
   await tab.press("Undo");
   await tab.lists(["Note b", "Note a"]);
@@ -103,7 +103,7 @@ test("a lost answer to Send makes one copy, also across a reload", async () => {
   await Promise.all([tab.proxy.treat(/\/send$/, "drop answer"), tab.press("Send")]);
   await until(async () => (await sent()) === 1);
   await tab.proxy.treat(/\/send$/, "drop answer");
-  await tab.page.reload();
+  await tab.reload();
   await tab.sees("Sending to office-2");
   tab.proxy.heal();
   await tab.sees("Your message is stored");
@@ -128,7 +128,7 @@ test("a draft survives a reload with its file and its last word, and stays out o
   await tab.page.getByRole("progressbar").waitFor({ state: "detached" });
   tab.proxy.treat(/^PUT/, "drop request");
   await tab.text.pressSequentially(" thought");
-  await tab.page.reload();
+  await tab.reload();
   await until(async () => (await tab.text.inputValue()) === "half a thought");
   tab.proxy.heal();
   await tab.sees("Draft saved");

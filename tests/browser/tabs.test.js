@@ -124,6 +124,8 @@ test("a letter goes again once, though two tabs offer to send it again", async (
     await first.press("Send");
     await first.read("Twice");
     await first.press("Cancel sending");
+    // A recipient that came back before the office had the cancel would get the letter.
+    await until(async () => (await items(owner, "sent"))[0]?.deliveries.every(({ pending }) => !pending));
     await second.folder("sent");
     await second.read("Twice");
   });

@@ -101,6 +101,8 @@ test("Offices goes by the relays' clocks, and shows a disk that is really full",
   const tab = await open(hq);
   await tab.sees("Ready to send");
   await advanceClock(tab, 1);
+  // The page takes the jump for a sleep, and is locked until the office has answered.
+  await tab.refreshed();
   await tab.folder("fleet");
   await tab.sees("4 of 4 offices report that all is well");
 

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { beforeEach, test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, emptyInbox, items, person, until } from "./network.js";
+import { call, deliver, emptyInbox, items, person, settled, until } from "./network.js";
 
 setUp();
 
@@ -13,7 +13,7 @@ const film = { name: "film.mp4", mimeType: "video/mp4", buffer: Buffer.alloc(2 *
 let people = 0;
 const writer = () => person(sender(), `writer-${++people}`);
 
-beforeEach(() => emptyInbox(recipient()));
+beforeEach(() => settled(sender()).then(() => emptyInbox(recipient())));
 
 for (const [held, requests] of /** @type {const} */ ([
   ["file", /\/files\//],

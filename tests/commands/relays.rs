@@ -111,9 +111,11 @@ fn bytes_both_ways_agree_with_the_sockets_and_the_month_outlasts_a_restart() {
         office.send(friend, &vec![0; len], &["--wait"]);
         friend.send(office, &vec![0; len], &["--wait"]);
         for (name, field) in [("sent", "bytes_acked:"), ("received", "bytes_received:")] {
-            let (counted, carried) =
-                (metric(office, &format!("splitmesh_{name}_bytes_total")), on_sockets(office, field));
-            assert!(counted.abs_diff(carried) * 20 < carried, "{name}: {counted} against {carried}");
+            // The links stay busy for as long as `ss` takes.
+            let counted = || metric(office, &format!("splitmesh_{name}_bytes_total"));
+            let (before, carried, after) = (counted(), on_sockets(office, field), counted());
+            let error = carried.saturating_sub(after).max(before.saturating_sub(carried));
+            assert!(error * 20 < carried, "{name}: {before} and then {after} against {carried}");
         }
     }
 

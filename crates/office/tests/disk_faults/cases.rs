@@ -3,7 +3,10 @@
 use crate::disk::{Call, Disk, Kind, Verdict};
 use crate::harness::{Network, Office, SAFE_FLEET, eventually, ids, noise, text};
 use crate::on_faulty_disk;
+use splitmesh_protocol::store::{Command, Stamp};
+use splitmesh_store::Store;
 use std::os::unix::fs::FileExt;
+use std::time::UNIX_EPOCH;
 
 const BODIES: &str = "bodies";
 const LOG: &str = "redo";
@@ -80,31 +83,35 @@ fn a_send_that_may_have_taken_effect_is_not_called_refused() {
     assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
 }
 
-/// Checks that it arrives, and returns how many reads failed.
-fn deliver_past_a_failed_read_of(file: &'static str) -> usize {
-    let network = Network::start(SAFE_FLEET);
-    let (mut sender, disk) = on_faulty_disk(&network, 0);
-    let id = sender.send("office-1", &noise(1, 50_000));
-    // Enough to push the first one's row out of the log, and out of SQLite's cache.
-    for _ in 0..60 {
-        sender.batch("", &crate::harness::multipart((0..60).map(|_| ("To: office-2\r\n", vec![1])))).json(202);
-    }
-    sender.stop();
-    fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("loads"));
-    sender.start().unwrap();
-    let recipient = network.office(1);
-
-    let outcome = sender.get(&format!("/v1/messages/{id}?wait_s=60")).json(200);
-    assert_eq!(text(&outcome["state"]), "delivered", "{file}");
-    assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
-    disk.failures()
+/// Leaves the first message's row in `store.db` alone. The next start would stamp it, and so write it to the WAL again.
+fn stamp_and_copy_the_log(store: &mut Store) {
+    let stamp = Stamp { up_to: 1, as_of: store.now(), network_time: UNIX_EPOCH.elapsed().unwrap() };
+    let mut commit = store.begin().unwrap();
+    commit.apply(&Command::Expire { revoked: Vec::new(), stamp: Some(stamp) }).unwrap();
+    commit.finish().unwrap();
+    store.checkpoint().unwrap();
+    // The next commit starts the WAL afresh.
+    let mut commit = store.begin().unwrap();
+    commit.edit_documents(&[("any".into(), Some(Vec::new()))]).unwrap();
+    commit.finish().unwrap();
 }
 
 #[test]
 fn a_failed_read_of_a_queued_message_is_tried_again() {
-    assert_eq!(deliver_past_a_failed_read_of(BODIES), 1);
-    // A load does not always read the database's own file, and then meets no fault.
-    assert!((0..30).any(|_| deliver_past_a_failed_read_of("store.db") == 1), "no read of store.db failed");
+    for file in [BODIES, "store.db"] {
+        let network = Network::start(SAFE_FLEET);
+        let (mut sender, disk) = on_faulty_disk(&network, 0);
+        let id = sender.send("office-1", &noise(1, 50_000));
+        sender.with_store(&network, |store| {
+            stamp_and_copy_the_log(store);
+            fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("loads"));
+        });
+        let recipient = network.office(1);
+
+        let outcome = sender.get(&format!("/v1/messages/{id}?wait_s=60")).json(200);
+        assert_eq!((text(&outcome["state"]), disk.failures()), ("delivered".into(), 1), "{file}");
+        assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+    }
 }
 
 #[test]

@@ -96,6 +96,8 @@ fn a_bad_block_that_has_been_read_is_written_again() {
 }
 
 fn log_of(work: impl FnOnce()) -> String {
+    // A thread with no subscriber that is the first to reach an event would switch it off for all threads.
+    let _ = tracing::subscriber::set_global_default(tracing_subscriber::fmt().with_writer(std::io::sink).finish());
     let log = tempfile::NamedTempFile::new().unwrap();
     tracing::subscriber::with_default(tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish(), work);
     fs::read_to_string(log).unwrap()

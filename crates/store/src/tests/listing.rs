@@ -18,8 +18,10 @@ fn note(to: OfficeId, channel: Option<&str>, account: Account) -> Draft {
     Draft { to, content, deadline: DAY, retry: None, payer: Payer { account, ..Payer::default() } }
 }
 
+/// A row's times take more bytes as they grow, so with a running clock a slow start would add pages.
 fn roomy() -> (TempDir, Store) {
     let (dir, mut store) = fresh();
+    store.set_clock(Clock::stopped_at(Duration::from_millis(100)));
     (store.limits.outbox.messages, store.limits.outbox.messages_per_recipient) = (1 << 20, 1 << 20);
     (dir, store)
 }
@@ -85,7 +87,7 @@ fn three_sent_messages_are_listed_as_cheaply_behind_many_as_behind_few() {
 #[test]
 fn held_mail_is_listed_without_the_mail_that_waits_before_it() {
     let (_dir, mut store) = roomy();
-    let sent = accept_all(&mut store, vec![note(PEER, None, Account::default()); 2047]);
+    let sent = accept_all(&mut store, vec![note(PEER, None, Account::default()); 4095]);
     let hold = |store: &mut Store, at: usize| {
         let mut commit = store.begin().unwrap();
         let mut row = commit.outgoing(sent[at].id).unwrap().unwrap();
@@ -100,7 +102,8 @@ fn held_mail_is_listed_without_the_mail_that_waits_before_it() {
     let list = |filter| pages_read(&store, |reader| reader.list_sent(filter, 9999).unwrap());
     let ((held, pages), (_, all_pages)) = (list(Filter { is_held: true, ..pending }), list(pending));
     assert_eq!(Vec::from_iter(held.iter().map(|row| row.id)), [sent[1000].id, sent[1500].id]);
-    assert!(4 * pages < all_pages, "{pages} of {all_pages}");
+    // It must read three spans of the 32: those two, and the last, which has no summary. A fourth would be too many.
+    assert!(7 * pages < all_pages, "{pages} of {all_pages}");
 }
 
 #[test]

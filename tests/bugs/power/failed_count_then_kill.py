@@ -25,8 +25,8 @@ def test():
     CONTROL or flag.touch()
     parts = [({}, b"damaged" * 5000), ({}, b"sound")]
     (damaged, sound), first, _ = written_by(sender, lambda: sender.batch(recipient, parts))
-    sender.kill()
     need(CONTROL or sender.said("cannot write or sync the count"), "no count has failed")
+    sender.kill()
     flip(sender, first)
     sender.start()
     net.signal_relays(SIGCONT)

@@ -6,7 +6,6 @@ databases. Once they can, the office must have all that it accepted: no disk has
 
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rig.disks import compiled, filled_for_a_while, small_disk
@@ -49,8 +48,8 @@ def test():
 
     until(all_serve, 60, "the members do not serve", 0.3)
     stale.stop()
-    with ThreadPoolExecutor(4) as pool:
-        accepted = set(pool.map(lambda _: current[0].insist(away, os.urandom(100)), range(600)))
+    # One at a time, since sends that come together share an entry of the log.
+    accepted = {current[0].insist(away, os.urandom(100)) for _ in range(600)}
     need(accepted <= net.states().keys(), "the office does not list its mail")
     # A restart keeps 16,384 entries for a member that is away. Little free disk makes that 256, and the script short.
     with filled_for_a_while(current[0], 16), filled_for_a_while(current[1], 16):

@@ -8,7 +8,7 @@ from pathlib import Path
 from signal import SIGKILL, SIGTERM
 
 from .program import PROGRAM, cli, spawn
-from .verdict import until
+from .verdict import until, within
 
 
 def configure(folder, *lines):
@@ -81,7 +81,14 @@ class Node:
         shutil.rmtree(self.data)
         self.launch()
 
+    def has_lines_to_write(self):
+        """A thread of its own writes the log, and sleeps only when no line waits."""
+        with contextlib.suppress(OSError):
+            return any("(log) R" in it.read_text() for it in Path(f"/proc/{self.pid}/task").glob("*/stat"))
+
     def logged(self):
+        """All that it has said so far. A kill loses the lines that wait, so ask before one."""
+        within(lambda: not self.has_lines_to_write(), 10, 0.005)
         return self.log.read_text(errors="replace") if self.log.exists() else ""
 
     def said(self, words):

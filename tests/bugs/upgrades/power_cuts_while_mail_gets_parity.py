@@ -28,12 +28,12 @@ def interrupt(office):
         office.launch(**disk.env(kind=kind, at=2, only=f"sync {office.data}/{file}\n"))
         until(lambda: office.is_dead() or office.serves(), 90, "it neither serves nor exits")
         serves = not office.is_dead()
+        need(kind == "kill" or office.said("cannot give older mail its parity"), "the disk was never full")
         office.kill()
         disk.cut(content=some_blocks)
         return serves
 
     serves_with("enospc", "bodies")
-    need(office.said("cannot give older mail its parity"), "the disk was never full")
     cuts = next(n for n, file in enumerate(itertools.cycle(["bodies", "commits"])) if serves_with("kill", file))
     say(cuts, "cuts")
     need(cuts >= 4, "it was hardly interrupted")

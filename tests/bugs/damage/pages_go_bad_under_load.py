@@ -38,9 +38,11 @@ def test():
             continue
 
         def has_noticed(member=member):
+            # A page that went bad after that could be of the new copy, and one that does not open costs a start.
+            if member.said("database is damaged"):
+                return True
             pages = (member.data / "store.db").stat().st_size // PAGE
             write_database(member, draw.randrange(1, pages) * PAGE + 2000, os.urandom(8))
-            return member.said("database is damaged")
 
         def is_back(member=member):
             since_damage = member.logged().rpartition("database is damaged")[2]

@@ -13,7 +13,7 @@ const MIB = 2 ** 20;
 const network = new Network();
 const version = { editor: "test", count: 1 };
 
-before(() => network.start());
+before(() => network.start(4));
 after(() => network.stop());
 
 /**
@@ -119,7 +119,8 @@ test("a large letter that cannot fit stays a draft, sends nothing, and goes once
 });
 
 test("a letter that the outbox has no room for stays a draft, and one that the disk stops goes on later, once", async () => {
-  const [office, recipient] = [network.office(1), network.office(2)];
+  // One that has had no mail, since room that is freed at any moment would take the letter.
+  const [office, recipient] = [network.office(4), network.office(2)];
   const settings = join(office.dir, "settings.toml");
   const original = readFileSync(settings, "utf8");
   const others = original.replace(/^spares_give_way = .*$/m, "");

@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
 import { call, deliver, list, until } from "./network.js";
 
-setUp();
+setUp(4);
 
 test("a paused office is not called ready, and what is cancelled just after its recipient stops may have arrived", async (context) => {
   const [sender, recipient] = [await open(network.office(1)), await open(network.office(3))];
@@ -86,7 +86,8 @@ test("a message that its recipient really lost is counted as failed, can be read
 });
 
 test("on a full disk a draft says that it is not saved and is kept, and Remove offers to erase", async () => {
-  const office = network.office(3);
+  // One that has had no mail, and so has no room that mail has freed.
+  const office = network.office(4);
   await deliver(network.office(2), office, { filename: "film.mp4" }, "x".repeat(7_000_000));
   const tab = await open(office);
   await tab.read("film.mp4");

@@ -32,4 +32,4 @@ pub use members::{EarlierMembers, MemberId, Members, Room, Session, View};
 pub use repair::{Repairer, Step};
 pub use scrub::Scrubber;
 pub use space::{BLOCK, Space, blocks};
-pub use writer::{Action, Failure, Job, Kind, Outcome, Write, Writer};
+pub use writer::{Action, Failure, Job, Kind, LogPace, Outcome, Write, Writer};

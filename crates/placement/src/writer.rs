@@ -15,6 +15,7 @@ use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
+pub use window::LogPace;
 use window::Window;
 
 /// Before a job that found too few holders asks them all again.
@@ -242,6 +243,10 @@ impl Writer {
     /// How much longer the office's commands take than they would with no queue.
     pub fn command_delay(&self, now: Duration) -> Duration {
         self.command_delay.get(now).unwrap_or_default()
+    }
+
+    pub fn log_pace(&self) -> LogPace {
+        self.window.pace(self.next_commands().is_some())
     }
 
     /// Whether a job has yet to be proposed.

@@ -34,7 +34,7 @@ pub use jamming::{RelayVerdict, verdicts};
 pub use job::{Done, HeapScratch, Job, LogName, Scratch, ShareLog, Spilled};
 pub use link_manager::{Fellows, Margin, OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, UnsealedAction};
-pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus, RoomReporter};
+pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus, Pace, RoomReporter};
 pub use ranges::Ranges;
 pub use relay::{Relay, RelayStanding, RelayStats, Served};
 pub use shard_map::{Holder, MAX_MEMBERS, OwnedShards, Readiness, ShardMap};

@@ -8,9 +8,10 @@ use crate::{Api, App};
 use axum::Json;
 use splitmesh_node::metrics::Metrics;
 use splitmesh_node::net::Notices;
+use splitmesh_node::runtime::Peers;
 use splitmesh_node::traffic::TrafficStatus;
 use splitmesh_protocol::store::is_disk_short;
-use splitmesh_protocol::{OfficeStatus, OperatorStatus};
+use splitmesh_protocol::{OfficeStatus, OperatorStatus, Pace};
 use splitmesh_sharing::MAX_BODY;
 
 const OUTBOX_FULL: &str = "the outbox is full: wait for mail to be delivered, cancel some, or raise its limits";
@@ -132,6 +133,8 @@ pub async fn metrics(api: &Api) -> Result<Metrics> {
     let mut metrics = Metrics::default();
     sending_metrics(&mut metrics, &status.office);
     link_metrics(&mut metrics, &status.office);
+    pace_metrics(&mut metrics, api.office.ask(|office, _, _| office.pace()).await?);
+    api.office.peers.iter().for_each(|peers| log_metrics(&mut metrics, peers));
     traffic_metrics(&mut metrics, &status.traffic);
     store_metrics(&mut metrics, &status.store);
     api.office.signals.outcomes.add_metrics(&mut metrics);
@@ -205,6 +208,29 @@ fn link_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
         .counter("splitmesh_sent_frames_total", "Frames sent.", counters.sent_frames)
         .counter("splitmesh_received_frames_total", "Frames received.", counters.received_frames)
         .counter("splitmesh_dropped_frames_total", "Frames dropped.", counters.dropped_frames);
+}
+
+fn pace_metrics(metrics: &mut Metrics, pace: Pace) {
+    let rates = [("up", pace.uplink_kbit_s), ("down", pace.downlink_kbit_s)];
+    let rates = rates.into_iter().filter_map(|(direction, kbit_s)| Some((direction, u64::from(kbit_s?) * 1000 / 8)));
+    metrics
+        .gauges("splitmesh_rate_bytes_per_second", "What it takes its line to carry, if known.", "direction", rates)
+        .gauge("splitmesh_work_bytes", "Incoming mail that is granted or not yet durable, as work.", pace.work)
+        .gauge("splitmesh_work_window_bytes", "The work beyond which senders wait.", pace.work_window);
+}
+
+fn log_metrics(metrics: &mut Metrics, peers: &Peers) {
+    let pace = (peers.log_pace)();
+    metrics
+        .gauge("splitmesh_log_bytes", "This member's commands that are on their way through the log.", pace.taken)
+        .gauge("splitmesh_log_window_bytes", "The limit on those.", pace.window)
+        .gauge("splitmesh_log_window_full", "1 while commands wait for that limit.", u32::from(pace.is_waited_for))
+        .gauge("splitmesh_log_seconds", "How long the quickest of them lately took.", pace.round_trip.as_secs_f64())
+        .gauge(
+            "splitmesh_log_backlog_seconds",
+            "What the slowest member has left to apply, which narrows the limit.",
+            pace.backlog.as_secs_f64(),
+        );
 }
 
 fn traffic_metrics(metrics: &mut Metrics, traffic: &TrafficStatus) {

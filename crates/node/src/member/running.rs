@@ -176,12 +176,15 @@ impl Member {
         });
         let (view_state, is_overloaded) =
             (shared.to_office.view_state.subscribe(), shared.writing.is_overloaded.clone());
+        let writers = Arc::downgrade(&shared);
+        let log_pace = move || writers.upgrade().map(|shared| shared.writing.log_pace()).unwrap_or_default();
         Ok(Self {
             peers: Some(Peers::new(
                 member,
                 group.clone(),
                 view_state,
                 is_overloaded,
+                Box::new(log_pace),
                 (shared.outbox.limits.clone(), shared.outbox.spares_give_way.clone()),
                 questions,
             )),

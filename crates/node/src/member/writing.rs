@@ -6,7 +6,7 @@ use super::waiters::Proposed;
 use crate::runtime::Failure;
 use parking_lot::Mutex;
 use splitmesh_group::{Group, MemberId, ProposeError, Role};
-use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
+use splitmesh_placement::{self as placement, Action, Job, Kind, LogPace, Manifest, Outcome, Writer};
 use splitmesh_roster::LoneSpell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -65,6 +65,10 @@ impl Writing {
 
     pub fn command_delay(&self) -> Duration {
         self.state.lock().writer.command_delay(self.started.elapsed())
+    }
+
+    pub fn log_pace(&self) -> LogPace {
+        self.state.lock().writer.log_pace()
     }
 
     pub fn submit(&self, job: Job) {

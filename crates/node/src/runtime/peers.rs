@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_group::{Group, MemberId};
+use splitmesh_placement::LogPace;
 use splitmesh_protocol::ShardMap;
 use splitmesh_protocol::store::Limits;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub struct Peers {
     pub group: Group,
     pub view_state: watch::Receiver<ViewState>,
     pub is_overloaded: Arc<AtomicBool>,
+    pub log_pace: Box<dyn Fn() -> LogPace + Send + Sync>,
     /// On the outbox: the smallest of any member's.
     pub limits: Arc<Mutex<Limits>>,
     pub spares_give_way: Arc<AtomicBool>,
@@ -42,6 +44,7 @@ impl Peers {
         group: Group,
         view_state: watch::Receiver<ViewState>,
         is_overloaded: Arc<AtomicBool>,
+        log_pace: Box<dyn Fn() -> LogPace + Send + Sync>,
         (limits, spares_give_way): (Arc<Mutex<Limits>>, Arc<AtomicBool>),
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
@@ -50,6 +53,7 @@ impl Peers {
             group,
             view_state,
             is_overloaded,
+            log_pace,
             limits,
             spares_give_way,
             roster_fetched_at: Mutex::default(),

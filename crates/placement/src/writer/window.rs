@@ -18,6 +18,17 @@ const STEP: u64 = 4;
 /// Timers are no finer.
 const PACING_SLACK: Duration = Duration::from_millis(2);
 
+/// The window's state, for metrics.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogPace {
+    pub window: u64,
+    pub taken: u64,
+    /// Commands that have their copies wait for room.
+    pub is_waited_for: bool,
+    pub round_trip: Duration,
+    pub backlog: Duration,
+}
+
 pub struct Window {
     bytes: u64,
     /// What the slowest serving member had left to apply.
@@ -42,6 +53,11 @@ impl Default for Window {
 impl Window {
     pub fn set_backlog(&mut self, backlog: Duration) {
         self.backlog = if is_planted(Bug::BacklogIgnored) { Duration::ZERO } else { backlog };
+    }
+
+    pub fn pace(&self, is_waited_for: bool) -> LogPace {
+        let Self { bytes: window, taken, round_trip, backlog, .. } = *self;
+        LogPace { window, taken, is_waited_for, round_trip, backlog }
     }
 
     /// An entry of any length fits while there is room at all.

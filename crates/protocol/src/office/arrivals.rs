@@ -1,11 +1,11 @@
 //! Shares the downlink, memory and the scratch disk among the senders whose mail is arriving.
 
-use super::Office;
 use super::grant_queue::{Capacity, GrantQueue};
 use super::inbox_room::InboxRoom;
 use super::pool::Pool;
 use super::receive_memory::ReceiveMemory;
 use super::work_window::WorkWindow;
+use super::{Office, Pace};
 use crate::conversation::{ArrivingUse, Claim, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
 use crate::link_manager::LinkManager;
@@ -229,6 +229,15 @@ impl Office {
     pub fn with_scratch(mut self, scratch: impl Scratch + 'static) -> Self {
         self.inbound.scratch = Some(Arc::new(scratch));
         self
+    }
+
+    pub fn pace(&self) -> Pace {
+        Pace {
+            uplink_kbit_s: self.links.uplink().kbit_s(),
+            downlink_kbit_s: self.links.downlink_kbit_s(),
+            work_window: self.inbound.window.width(),
+            work: self.inbound.window.held(),
+        }
     }
 
     /// Grants the downlink to the head of the queue, while some of it is free.

@@ -35,7 +35,7 @@ mod witnesses;
 mod work_window;
 
 pub use inbox_room::RoomReporter;
-pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};
+pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus, Pace};
 
 use crate::conversation::Events;
 use crate::dispatches::Dispatches;

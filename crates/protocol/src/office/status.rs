@@ -51,6 +51,16 @@ pub struct MailboxStatus {
     pub problem: Option<String>,
 }
 
+/// What holds its mail to a pace just now. A rate is `None` until it is declared or measured.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub uplink_kbit_s: Option<u32>,
+    pub downlink_kbit_s: Option<u32>,
+    /// The width of the window of work, and what it holds.
+    pub work_window: usize,
+    pub work: usize,
+}
+
 /// Since the start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OfficeCounters {

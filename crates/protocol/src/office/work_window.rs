@@ -89,7 +89,11 @@ impl WorkWindow {
         self.deliveries.shrink_to_fit();
     }
 
-    fn held(&self) -> usize {
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    pub fn held(&self) -> usize {
         self.open + self.delivered
     }
 

@@ -3,6 +3,7 @@
 
 Prints one line of JSON every second, with the kernel's counters. Every fifth also has each kind of thread's time, and
 the counters of this host's offices. All count from their own start, and `at` is seconds from the run's time 0.
+A member's metrics are taken every second.
 """
 
 import argparse
@@ -13,12 +14,25 @@ import urllib.request
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
 PROC = Path("/proc")
 SLOW_EVERY = 5
 STATUS = ("name", "can_send", "links_up", "undelivered", "memory_bytes", "counters", "store", "group", "warnings")
+METRICS = (
+    "rate_",
+    "work_",
+    "log_",
+    "busy_",
+    "member_lag",
+    "member_leader",
+    "member_slow",
+    "commit_seconds_",
+    "received_",
+)
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 Sample = dict[str, Any]
 
 
@@ -50,15 +64,27 @@ def threads() -> dict[str, list[int]]:
     return {name: both for name, both in times.items() if both[0] >= 100}
 
 
+def get(folder: Path, path: str) -> str:
+    address = tomllib.loads((folder / "settings.toml").read_text()).get("api")
+    headers = {"Authorization": f"Bearer {(folder / 'token').read_text().strip()}"}
+    request = urllib.request.Request(f"http://{address}{path}", headers=headers)
+    with OPENER.open(request, timeout=3) as answer:
+        return str(answer.read().decode())
+
+
 def office(folder: Path) -> Sample:
     """Its status, without what grows with the network. Empty if it does not answer."""
-    with suppress(OSError):
-        address = tomllib.loads((folder / "settings.toml").read_text()).get("api")
-        headers = {"Authorization": f"Bearer {(folder / 'token').read_text().strip()}"}
-        request = urllib.request.Request(f"http://{address}/v1/status", headers=headers)
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=3) as answer:
-            status: Sample = json.load(answer)
+    with suppress(OSError, HTTPException):
+        status = json.loads(get(folder, "/v1/status"))
         return {name: status.get(name) for name in STATUS}
+    return {}
+
+
+def metrics(folder: Path) -> dict[str, float]:
+    """Those that say what holds mail up. Empty if it does not answer."""
+    with suppress(OSError, HTTPException):
+        lines = (line.removeprefix("splitmesh_") for line in get(folder, "/metrics").splitlines())
+        return {line.rpartition(" ")[0]: float(line.rpartition(" ")[2]) for line in lines if line.startswith(METRICS)}
     return {}
 
 
@@ -77,11 +103,17 @@ def main() -> None:
         folders = [path.parent for path in args.data.glob("lab-nodes*/*/token")]
         write({"offices": {folder.name: office(folder) for folder in folders}})
 
-    with ThreadPoolExecutor(1) as pool:
-        slow = None
+    def members() -> None:
+        for path in args.data.glob("lab-nodes*/*/member.toml"):
+            write({"metrics": metrics(path.parent)})
+
+    with ThreadPoolExecutor(2) as pool:
+        slow = quick = None
         for second in range(-SLOW_EVERY, args.seconds + 1):
             time.sleep(max(0, args.start_at + second - time.time()))
             write(machine())
+            if quick is None or quick.done():
+                quick = pool.submit(members)
             if second % SLOW_EVERY == 0 and (slow is None or slow.done()):
                 slow = pool.submit(slowly)
 

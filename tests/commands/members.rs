@@ -249,6 +249,10 @@ fn keys_cursors_and_claims_hold_across_members_and_the_leaders_death() {
     assert!(findings(survivor).is_superset(&["member_down".into(), "no_failure_to_spare".into()].into()));
     let metrics = String::from_utf8(survivor.http("GET", "/metrics", &[], b"").body).unwrap();
     assert!(metrics.contains("\nsplitmesh_failures_to_spare 0\n") && metrics.contains("\nsplitmesh_serving 1\n"));
+    for window in ["splitmesh_work_window_bytes ", "splitmesh_log_window_bytes "] {
+        let bytes = metrics.lines().find_map(|line| line.strip_prefix(window)?.parse::<u64>().ok());
+        assert!(bytes >= Some(16 << 10), "{window}in {metrics}");
+    }
     assert_eq!(field.get("/v1/status")["warnings"], json!([]));
 
     group.stop((leader + 2) % 3, Signal::KILL);

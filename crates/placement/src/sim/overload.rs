@@ -41,6 +41,12 @@ struct Figures {
 }
 
 fn run(entry_times: [Duration; 3], round_trip: Duration) -> Figures {
+    run_with_stalls(entry_times, round_trip, Duration::ZERO)
+}
+
+/// Each batch of the last member also waits for its processor, for `stall` on average.
+fn run_with_stalls(entry_times: [Duration; 3], round_trip: Duration, stall: Duration) -> Figures {
+    let mut rng = fastrand::Rng::with_seed(1);
     let (mut view, serving) = (Members::default(), &[(0, 1), (1, 1), (2, 1)]);
     view.on_view(View { number: 1, serving, members: &[0, 1, 2], copies: 2, ..View::default() });
     let mut members = [0, 1, 2].map(|id: MemberId| {
@@ -75,7 +81,8 @@ fn run(entry_times: [Duration; 3], round_trip: Duration) -> Figures {
                 member.backlogs.push_back((now + round_trip / 2, backlog));
             }
             if member.batch.is_none() && member.applied < committed {
-                let took = COMMIT + member.entry_time * (committed - member.applied) as u32;
+                let stalled = if id == 2 { stall.mul_f64(-(1.0 - rng.f64()).ln()) } else { Duration::ZERO };
+                let took = COMMIT + stalled + member.entry_time * (committed - member.applied) as u32;
                 member.batch = Some((committed, now + took, took.saturating_sub(now - member.resting_since)));
             }
             if let Some(oldest) = log.get(member.applied).filter(|_| now > WARM_UP) {
@@ -122,6 +129,13 @@ fn the_log_holds_little_that_the_slowest_member_has_yet_to_apply_and_keeps_it_bu
 #[test]
 fn a_member_that_can_hardly_apply_does_not_stop_the_mail() {
     assert!(run([MS, MS, 200 * MS], MS).rate > 100.0);
+}
+
+#[test]
+fn a_member_that_stalls_however_little_it_has_to_apply_leaves_slow_commits_a_wide_window() {
+    let round_trip = 100 * MS;
+    let Figures { rate, longest_wait } = run_with_stalls([MS; 3], round_trip, 10 * MS);
+    assert!(rate > 500.0 && longest_wait < 3 * round_trip, "{rate:.0} a second, and a wait of {longest_wait:?}");
 }
 
 #[test]

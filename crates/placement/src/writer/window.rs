@@ -8,6 +8,9 @@ use std::time::Duration;
 
 /// A longer backlog narrows the window. A read waits for about so much.
 const SHORT_BACKLOG: Duration = Duration::from_millis(8);
+/// Unless it is under one part in so many of a commit's time. A member whose processor is taken away has long batches
+/// however little they hold, and slow commits need a wide window.
+const PARTS_OF_COMMIT: u32 = 4;
 /// The longest that an entry keeps its place for the sake of a slow member, so that none can stop the mail.
 const LONGEST_HOLD: Duration = Duration::from_millis(50);
 /// The deliveries of about a hundred notes.
@@ -92,9 +95,10 @@ impl Window {
     /// It widens only while commands wait for it, or a quiet hour would let the next burst in whole.
     pub fn leave(&mut self, now: Duration, proposed_at: Duration, len: u64, is_waited_for: bool) {
         self.applied.push_back((proposed_at, len));
-        self.round_trip = now.saturating_sub(proposed_at).min(self.round_trip + PACING_SLACK / 2);
+        let took = now.saturating_sub(proposed_at);
+        self.round_trip = took.min(self.round_trip + PACING_SLACK / 2);
         let step = len.min(self.bytes) / STEP;
-        if self.backlog > SHORT_BACKLOG {
+        if self.backlog > SHORT_BACKLOG.max(took / PARTS_OF_COMMIT) {
             self.bytes = (self.bytes - step).max(LEAST_BYTES);
         } else if is_waited_for {
             self.bytes = (self.bytes + step).min(MOST_BYTES);

@@ -161,3 +161,10 @@ The second row only explains the first, and is no result. It leaves out the 39% 
   and the longest was 19 s. That made the stall of 28 s. The backlog went in 30 s, at up to 165 MB/s. Most smaller rises in the dark also go with a survivor's host, as did that at the cut. So the first run's low intake is this, made lasting. Whether the window of work adds to it is still not known.
 - **No lasting crawl.** Headquarters' own mail stalled for 22 s at most, against 227. But repairs were rare here, so relays were seldom late, and the new rule for rates was probably hardly put to work. No metric gives an office's rates or its window, so neither was recorded.
 - **The member that returned with its disk took 23 s to serve,** against 3 s for the empty one. It took 30 s in the first run. That is not traced.
+
+## A third question for more machines
+
+On the second run's layout, do [the two changes to windows](slow-commits.md) keep headquarters' intake up while a survivor is slow? If it still falls, which of its rates and windows binds? Metrics now give them.
+And as the load rises towards 50 million an hour, what gives way first?
+
+One machine holds neither load. The cluster is the second run's, so that only the code and the seed differ, and 368 cores were full in the first.

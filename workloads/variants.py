@@ -138,10 +138,15 @@ def hub_part(draft: Draft) -> None:
     draft.traffic = [row for row in draft.traffic if draft.offices[0].name in row[1:3]]
 
 
+def ramp(draft: Draft) -> None:
+    """The mission, at a rate that rises evenly from nothing to --load."""
+    draft.traffic = [row for row in draft.traffic if draft.rng.random() * draft.end_ms < row[0]]
+
+
 def hub_ramp(draft: Draft) -> None:
     """As hub-part, at a rate that rises evenly from nothing to --load."""
     hub_part(draft)
-    draft.traffic = [row for row in draft.traffic if draft.rng.random() * draft.end_ms < row[0]]
+    ramp(draft)
 
 
 def stragglers(draft: Draft) -> None:
@@ -410,7 +415,7 @@ VARIANTS: dict[str, Callable[[Draft], None]] = {
     variant.__name__.replace("_", "-"): variant
     for variant in (
         *(plain, mass_loss, silent_tenth, power_cuts, partitions, retries, headquarters, stragglers, roll_call),
-        *(hub_part, hub_ramp, bulletin, bursts, one_pair, idle, fixed_size, thin_links),
+        *(hub_part, ramp, hub_ramp, bulletin, bursts, one_pair, idle, fixed_size, thin_links),
         *(field_links, long_bursts, bulletins, large_operator, outages, queued_notes, regular_files, pair_bursts),
         *(cold_start, urgent, fan_in, cunning_jammers, office_hours, operator_crash),
         *BLACKOUTS,

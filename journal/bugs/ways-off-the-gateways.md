@@ -12,5 +12,17 @@ An independent tester (a model) found these in 0.8, before its release.
 The first and third were seen on real processes, behind a provider that records hosts. The others were found by reading.
 The tests are in `central/kept/tests.rs` and `net/proxy.rs`.
 
-**What remains:** gateways in an office's own file have no date, so a superseded `--for` can still replace them at an office
-that has seen no later one, such as a successor. `keep_local` prevents that, and the threat model says so.
+## Two more
+
+Both were found by reading, and follow from the second fix: a word ends gateways only if it is no older, so it needs a true date, and so do they.
+
+| what happened | fix | what it costs |
+| --- | --- | --- |
+| `--adopt` dated every sheet now, and any sheet of a later key counted as later. A move to a group with an old plain `proxy` then bared an office's links. | A sheet keeps its date, and dates are compared across keys. Withdrawals are adopted too, or an office that has one would read `ahead`. | A thief's date must not keep an office on his gateways. So the delegate takes a date that is ahead as now, and an office ignores one that a retired key signed. That reads the office's clock, which gateways' certificates need anyway. |
+| Gateways in an office's own file have no date. A stolen observer could end them with a superseded `--for`, and so could an honest one at a successor. | No word from headquarters bares such an office. That deletes the exception for `--for`. | Somebody at the office must remove them. Headquarters can still move it to other gateways. |
+
+Keeping the dates alone was our first plan. It misses an office that was off during the rotation, and compares the old key's gateways with the new key's sheet.
+The file's time of change could date its gateways, but any copy or edit moves that.
+
+**What remains:** the delegate ends an office's gateways and later gives them again, while that office hears neither. A stolen observer can then give it the first word alone.
+The office sees just what it would if the second had never been signed.

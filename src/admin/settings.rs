@@ -83,9 +83,12 @@ fn audiences(args: &Args, roster: &Roster) -> Result<BTreeSet<Audience>> {
     offices.chain(args.group.as_deref().map(Audience::group).or(args.all.then_some(Audience::All)).map(Ok)).collect()
 }
 
+fn now_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
 fn sign(signatory: &Signatory, earlier: &Sheets, audience: &Audience, values: &Values) -> Sheet {
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let signed_at = earlier.next_date(audience, &signatory.roster, now_s);
+    let signed_at = earlier.next_date(audience, &signatory.roster, now_s());
     Sheet::sign(&signatory.identity, &signatory.roster, audience.clone(), signed_at, values)
 }
 
@@ -94,10 +97,9 @@ fn under_present_key(signatory: &Signatory, sheets: &Sheets, args: &Args) -> Res
     if sheets.are_of_present_key(&signatory.roster) {
         return Ok(sheets.clone());
     }
-    let retired = Vec::from_iter(sheets.iter().filter(|sheet| !sheet.text.is_empty() && !args.drop));
-    ensure!(retired.is_empty() || args.adopt, "{RETIRED}");
-    let adopted = retired.iter().map(|sheet| Ok(sign(signatory, sheets, &sheet.audience, &sheet.values()?)));
-    let adopted = Sheets::from(adopted.collect::<Result<Vec<_>>>()?);
+    ensure!(args.adopt || args.drop || sheets.iter().all(|sheet| sheet.text.is_empty()), "{RETIRED}");
+    let adopted =
+        if args.adopt { sheets.adopted(&signatory.identity, &signatory.roster, now_s())? } else { Sheets::default() };
     let for_all =
         adopted.get(&Audience::All).is_none().then(|| sign(signatory, sheets, &Audience::All, &Values::default()));
     Ok(adopted.with(for_all))

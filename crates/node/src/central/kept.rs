@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_protocol::wire::SettingsReport;
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 /// One more than a power cut needs. Settings that crash the office must not do so for ever.
 const MOST_STARTS: u8 = 3;
@@ -184,12 +185,16 @@ impl Central {
                 Audience::Group(_) => 1,
                 Audience::Office(_) => 2,
             };
-            Some((narrowness, (sheet.epoch, sheet.signed_at)))
+            Some((narrowness, sheet.epoch, sheet.signed_at))
         };
-        let (needed, given_at) = word_on_proxy(self.kept.running()).unwrap_or((2, (0, 0)));
+        let (needed, given_by, given_at) = word_on_proxy(self.kept.running())
+            .context("they would take this office off its own gateways, which only somebody there can do")?;
+        // A thief of a retired key may have chosen the date. Gateways' certificates need this clock to be right.
+        let is_ahead = given_at > SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let is_no_older = |epoch, signed_at| signed_at >= given_at || epoch > given_by && is_ahead;
         let options = ["--all, --group or --for", "--group or --for", "--for"][needed];
         ensure!(
-            word_on_proxy(sheets).is_some_and(|(narrowness, signed_at)| narrowness >= needed && signed_at >= given_at),
+            word_on_proxy(sheets).is_some_and(|(narrowness, epoch, at)| narrowness >= needed && is_no_older(epoch, at)),
             "they would take this office off its gateways. If that is meant, sign `proxy` anew with {options}"
         );
         Ok(())

@@ -79,13 +79,11 @@ impl Sheet {
         Values::parse(&self.text)
     }
 
-    /// Those that count at an office with these settings. Its own gateways may have come after this sheet, so the
-    /// check of an offer cannot guard them.
+    /// Those that count at an office with these settings. Its own gateways have no date, so no sheet can be shown to
+    /// have been meant to end them.
     fn values_at(&self, local: &OfficeSettings) -> Result<Values> {
         let values = self.values()?.without(&local.keep_local);
-        let is_wide = !matches!(self.audience, Audience::Office(_));
-        let is_overruled =
-            is_wide && values.bares_links() && local.proxy.as_ref().is_some_and(ProxySetting::is_covered);
+        let is_overruled = values.bares_links() && local.proxy.as_ref().is_some_and(ProxySetting::is_covered);
         Ok(if is_overruled { values.without(&["proxy".into()]) } else { values })
     }
 }
@@ -137,6 +135,14 @@ impl Sheets {
     pub fn next_date(&self, audience: &Audience, roster: &Roster, now_s: u64) -> u64 {
         let last = self.get(audience).filter(|_| self.are_of_present_key(roster));
         now_s.max(last.map_or(0, |sheet| sheet.signed_at.saturating_add(1)))
+    }
+
+    /// Signed again by the present key. Each keeps its date unless that is ahead, so that an old word stays old.
+    pub fn adopted(&self, delegate: &Identity, roster: &Roster, now_s: u64) -> Result<Self> {
+        let adopt = |old: &Sheet| {
+            Ok(Sheet::sign(delegate, roster, old.audience.clone(), old.signed_at.min(now_s), &old.values()?))
+        };
+        Ok(self.iter().map(adopt).collect::<Result<Vec<_>>>()?.into())
     }
 
     fn lacks(&self, sheet: &Sheet) -> bool {

@@ -219,7 +219,33 @@ fn a_word_from_before_its_gateways_does_not_end_them() {
 }
 
 #[test]
-fn its_own_gateways_yield_to_no_wider_word_whichever_came_first() {
+fn an_old_word_stays_old_when_a_new_key_adopts_it() {
+    for (has_adopted_sheets, gateways_at) in [(true, 2), (false, 2), (true, u64::MAX), (false, u64::MAX)] {
+        let mut rig = Rig::new("");
+        rig.set_groups(&["east"]);
+        let west = rig.sign(Audience::group("west"), "proxy = \"http://firewall\"");
+        rig.clock = gateways_at - 1;
+        let east = rig.sign(Audience::group("east"), &with_gateway());
+        rig.apply(&[&east]);
+        rig.net.rotate_delegate(Undoing { stolen_since: None, named: &[], is_all_but_named: false }).unwrap();
+        let book = Sheets::from(vec![east, west]).adopted(&rig.net.delegate, &rig.net.roster, 100).unwrap();
+        let [east, west] = ["east", "west"].map(|name| book.get(&Audience::group(name)).unwrap());
+        if has_adopted_sheets {
+            rig.apply(&[east]);
+        }
+        rig.set_groups(&["west"]);
+        // Gateways with a date that is ahead are a thief's, and any word of the new key ends them.
+        if has_adopted_sheets || gateways_at == 2 {
+            assert_eq!(rig.take(&[west]).unwrap(), Stage::Refused);
+        }
+        rig.clock = 100;
+        let meant = rig.sign(Audience::group("west"), "proxy = \"none\"");
+        assert_eq!(rig.apply(&[&meant]).proxy.unwrap().to_string(), "none");
+    }
+}
+
+#[test]
+fn its_own_gateways_yield_only_to_other_gateways_whichever_came_first() {
     let mut rig = Rig::new("");
     let proxy = |settings: OfficeSettings| settings.proxy.unwrap().to_string();
     let all = rig.sign(Audience::All, "proxy = \"none\"\nmemory_mb = 7");
@@ -233,7 +259,7 @@ fn its_own_gateways_yield_to_no_wider_word_whichever_came_first() {
     for (audience, text, expected) in [
         (Audience::All, &*with_gateway(), "https://a:443"),
         (Audience::All, "proxy = \"http://firewall\"", "https://own:443"),
-        (Audience::Office(OWN), "proxy = \"none\"", "none"),
+        (Audience::Office(OWN), "proxy = \"none\"", "https://own:443"),
     ] {
         let sheet = rig.sign(audience, text);
         assert_eq!(proxy(rig.apply(&[&sheet])), expected);

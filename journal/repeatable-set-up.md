@@ -31,5 +31,9 @@ A replaced relay spreads its own enrolment as it starts, and a changed one need 
 running relays, by the roll call that the joining service uses. The relay signs only for the slot that its own roster gives it.
 
 An independent tester (a model) repeated steps 5 to 7 on a running network, and `add`, `change` and `replace` with `--through`.
-An old line brought back no revoked office, and undid no change. But an old `add` does enrol a stopped relay whose slot was
-vacated, and the guide now says so.
+An old line brought back no revoked office, and undid no change. But an old `add` did enrol a stopped relay whose slot was
+vacated.
+
+`add` now refuses a folder with a key for a slot that has been used, and names `replace`, which still puts a relay back on purpose. That also refuses the repeat of an `add`
+that was cut off in such a slot, which the same `replace` finishes. The host's roster could tell the two apart, but asking for that needs a new errand, and every `add` would then fail at a host of 0.7.
+As it is, only one into a vacated slot does. `operator enrol` still takes an old request, since a vacancy does not name the key that it ended.

@@ -93,11 +93,16 @@ pub fn run(command: Command) -> Result<Report> {
                 return change(signatory, slot, relay);
             }
             let vacant = slots(&signatory.roster, operator).find(|slot| signatory.roster.relay(*slot).is_none());
-            install(
-                signatory,
-                vacant.context("every slot has a relay: `replace` one, or ask the root for more")?,
-                relay,
-            )
+            let slot = vacant.context("every slot has a relay: `replace` one, or ask the root for more")?;
+            // An old line of a script must not undo a vacancy.
+            ensure!(
+                !signatory.roster.has_used(slot) || key_at_host(&relay)?.is_empty(),
+                "slot {0} was vacated, and {1} holds a key already: give each relay a new folder. If this one is meant \
+                 to have that slot, run `replace` on slot {0}",
+                slot.index,
+                relay.relay_dir.display()
+            );
+            install(signatory, slot, relay)
         }
         Command::Replace { signatory, slot, relay } => {
             let (signatory, operator) = open(signatory)?;
@@ -208,8 +213,13 @@ fn slot_of_repeat(roster: &Roster, operator: OperatorId, relay: &NewRelay) -> Re
     if there.is_empty() {
         return Ok(None);
     }
-    let key = send(relay.through.as_deref(), Errand::ShowKey { dir: relay.relay_dir.clone() })?;
+    let key = key_at_host(relay)?;
     Ok(there.into_iter().find(|(_, entry)| entry.key.to_string() == key).map(|(slot, _)| slot))
+}
+
+/// Empty if the folder has none.
+fn key_at_host(relay: &NewRelay) -> Result<String> {
+    send(relay.through.as_deref(), Errand::ShowKey { dir: relay.relay_dir.clone() })
 }
 
 /// No relay starts here that would spread it, so the operator's running ones are told.

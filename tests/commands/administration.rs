@@ -466,6 +466,14 @@ fn the_whole_set_up_can_be_repeated_and_then_changes_no_file() {
         .fails_with("`change`");
     agency.run("init office --dir office --links 60").fails_with("edit its settings.toml");
 
+    let relay = format!("--dir o --relay-dir relay --address {address} --mbit-s 50");
+    agency.ok("operator vacate --dir o 0");
+    agency.run(&format!("operator add {relay}")).fails_with("was vacated");
+    assert_eq!(agency.roster("o")["relays"], json!([]));
+    agency.ok(&format!("operator replace 0 {relay}"));
+    agency.ok("operator vacate --dir o 0");
+    assert_eq!(agency.json(&format!("operator add --dir o --relay-dir another --address {address}"))["slot"], 0);
+
     agency.ok("init office --dir cut");
     std::fs::remove_file(agency.path("cut/identity.key")).unwrap();
     assert_eq!(agency.ok("init office --dir cut"), agency.ok("key show --dir cut"));

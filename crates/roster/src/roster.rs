@@ -88,6 +88,11 @@ impl Roster {
         (!self.contested.contains(&relay.entry.key)).then_some(&relay.entry)
     }
 
+    /// Whether its operator has signed anything for it, if only a vacancy.
+    pub fn has_used(&self, slot: Slot) -> bool {
+        self.relays.get(usize::from(slot.operator.0)).is_some_and(|relays| relays.view.has_had(slot.index.into()))
+    }
+
     /// The operators' lasting `host:port` names, for an office that slept through all churn.
     pub fn seeds(&self) -> impl Iterator<Item = &str> {
         let operators = self.charter().operators.iter().filter(|operator| !operator.removed);

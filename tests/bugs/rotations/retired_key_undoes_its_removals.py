@@ -32,7 +32,7 @@ def test():
     need(not back(), "the rotation alone undid a removal")
     if not CONTROL:
         net.cli("delegate", "observer", "--dir", "delegate", "Goma")
-        net.cli("operator", "add", "--dir", "north", "--relay-dir", "north-r0", "--address", "127.0.0.1:7401")
+        net.cli("operator", "replace", "--dir", "north", 0, "--relay-dir", "north-r0", "--address", "127.0.0.1:7401")
     for office in ("HQ", "Goma"):
         for retired in ("delegate", "north"):
             net.cli("roster", "update", "--dir", office, retired, must=False, show=True, timeout=200)

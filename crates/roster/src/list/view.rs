@@ -77,6 +77,10 @@ impl<T: Item> View<T> {
         self.suspended.get(&place).or_else(|| self.standings.get(&place)?.item())
     }
 
+    pub fn has_had(&self, place: u32) -> bool {
+        self.standings.contains_key(&place)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
         let items = self.standings.iter().filter_map(|(place, standing)| Some((place, standing.item()?)));
         items.map(|(place, item)| (*place, self.suspended.get(place).unwrap_or(item)))

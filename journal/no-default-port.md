@@ -57,3 +57,22 @@ That narrows the hole and does not close it. These three follow from reading:
 **So is a named plain port beyond any design?** No. A process that outlives the office would hold the port from its first start, and `named_port_taken_while_down` stops an office that has run. Only the time from a boot to that start is beyond help. It stays a known issue, with that script expected to fail.
 
 Under a real systemd, a new office serves the unit's port with `"none"`, also after the package is installed again. With the unit masked it has no port and `doctor` says so. With the unit masked and no `api` at all it stays down, and says what to add. A second office on one machine was told to give its unit "the address in api", which it no longer has.
+
+## The argument for the fault model
+
+**The case:** an office's settings name a plain port, no service manager holds it, and no process of the office runs.
+
+Take two machines in that state. On one the owner starts the office, and on the other another user listens on the port. A program that follows the guide connects, and writes its token before it reads a byte. It sees the same on both,
+and on the second no code of ours runs. So it either stops working on the first, or leaks on the second. A browser is the same, and also runs the page that it is given.
+
+| refutation | its flaw |
+| --- | --- |
+| A process that outlives the office keeps the port. | It is one more process of the office. The model kills any, and a boot, a logout or a container's stop ends them all. So it moves the number of kills from one to two, as a further copy moves the number of lost disks. Tokens last, so whoever waits for the next boot gets the same ones. The one keeper that runs before any user can is the service manager, and the package uses it. |
+| The kernel keeps the port for a process that has gone. | Only a closing connection does, for about a minute. |
+| Use a port under 1024. | An office that a user runs cannot open it either. |
+| Refuse a plain port, or close those that 0.7 named. | Its programs go on writing to it, and it is then anybody's all day. |
+| Give the port TLS, or require the proof. | A careless client has written its token before the office could refuse it. One that checks is safe already. |
+| Take no token over the port that works elsewhere. | The thief sends it to the same port once the office is back. |
+| Change all tokens at each start. | Every program and link then stops at each restart, and the mail that was written to the port is still lost. |
+
+The first row answers the tester above, who was right that a keeper would pass `named_port_taken_while_down` as it is written. That script stops one process, since that is all there are.

@@ -68,12 +68,21 @@ One power cut did seem to suspend every token. The rig had given a file with two
 ## What remains
 
 1. **A snapshot, while the office has no link.** Its files are those of an innocent history in which it was only switched off. The refutations: to hold tokens until the relays answer ends offline work, and a counter in a TPM or on a second disk goes back with a virtual machine.
-2. **A snapshot that the relays cannot show.** They remember only starts. So a snapshot of a *running* office that goes back before its next start is never noticed, though every relay is up (`snapshot_in_a_run_revives_a_token`).
-   Nor is one if too few remember the office, if it is killed between their answer and the next write, or if it was taken between a restore and its first link. For members, every member's disk must go back.
-   This is a bug and no limit of the model, since a design helps: the office could sign a count of its revocations into the roster, which outlasts restarts. That shows every office when staff leave, and needs a new field.
-   Claiming an epoch at each revocation needs none, but a crash during that claim changes the store's id, and voids the sealed mail that waits.
+2. **A snapshot that the relays have forgotten,** as when the office starts after about three days off (`forgotten_snapshot_revives_a_token`).
+   Nor is one noticed if the office is killed between their answer and the next write, or if it was taken between a restore and its first link. For members, every member's disk must go back.
+   This is a bug and no limit of the model, since a design helps: the office could sign a count of its revocations into the roster, which outlasts relays. That shows every office when staff leave, and needs a new field.
+   Claiming an epoch at each revocation needs none, but a crash during that claim changes the store's id, and voids the sealed mail that waits. To suspend at each forgotten start would lock staff out after every long weekend.
 3. **A person can resume the wrong token**, if both `revocations` and the later `data` are gone. Every copy of the revocation is gone, and the doubt is marked. A copy at the relays would miss one that was made with no link. To allow only new secrets would still leave a person to know who has left.
-4. **A token of 0.3 has no id**, so the name of its file in `revocations` confirms a guess at its own (`revocation_confirms_a_name_of_03`). A hash under the office's key would hide it, but a successor could not read those files.
+
+## Two later fixes
+
+**A snapshot within one run.** We had written that relays remember only starts. They also keep a start's counts of mail, so a busy office's rollback was noticed already, and only a quiet one's was not (`snapshot_in_a_run_revives_a_token`).
+A revocation now counts as a keying. That needs no new field, so relays of 0.7 are witnesses too. News of mail waits up to 30 s and goes to 25 relays, in the hope that the next start hears those first.
+This round waits for no pause and goes to all, which is one small frame for each link. The count is a commit of its own after the revocation's: a crash between the two leaves the token revoked, and the relays untold.
+We first charged these rounds to the allowance for probes, as other news is. That charge counts on one round in 30 s. After the 1,500 revocations of `snapshot_shreds_good_copies`, 60 of 96 messages still waited for a probe when the script gave up. They are now free.
+
+**A token of 0.3 has no id,** so the name of its file in `revocations` confirmed a guess at its own (`revocation_confirms_a_name_of_03`). That hash is now under the office's key.
+A successor cannot read such a file, but no guide gives it that folder, and it suspends every token. Salting with the token's digest would serve a successor, but 0.7's lists name tokens without one, and `token resume --can` changes it.
 
 ## Wrong guesses
 

@@ -78,6 +78,10 @@ impl Guards {
         self.twins.news.on_delivery(gap);
     }
 
+    pub fn tell_every_relay(&mut self) {
+        self.twins.news.tell_all();
+    }
+
     pub fn press_news(&mut self) {
         self.twins.hearing = Some(Default::default());
     }

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::runtime::Precondition;
 use splitmesh_protocol::Incarnation;
-use splitmesh_store::{DocumentEdit, Reader};
+use splitmesh_store::{DiskKey, DocumentEdit, Reader};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -219,6 +219,8 @@ pub struct Tokens {
     folder: Folder,
     is_member: bool,
     revocations: Revocations,
+    /// See [`Self::hash_of`].
+    bare_name_key: [u8; 32],
     /// [`LAST_ENDED`] as it was when the store's revocations were last copied there.
     copied_up_to: Mutex<Option<Vec<u8>>>,
     /// The one may know of a revocation or a suspension that the other lacks.
@@ -241,6 +243,10 @@ impl Tokens {
             folder: folder.clone(),
             is_member: member_of.is_some(),
             revocations,
+            bare_name_key: blake3::derive_key(
+                "splitmesh revoked token with no id",
+                &DiskKey::of(&folder.identity()?).0,
+            ),
             copied_up_to: Mutex::default(),
             is_out_of_step: Notify::new(),
             suspended: Mutex::default(),
@@ -340,7 +346,23 @@ impl Tokens {
             return Ok(None);
         };
         let is_suspended = token.digest.is_none() || Some(&token.term) != term.as_ref();
-        Ok((!self.revocations.has_ended(&token.owner)?).then_some(Token { is_suspended, ..token }))
+        Ok((!self.has_ended_in_folder(&token.owner)?).then_some(Token { is_suspended, ..token }))
+    }
+
+    fn end_in_folder(&self, owner: &str) -> Result<()> {
+        self.revocations.end(self.hash_of(owner))
+    }
+
+    fn has_ended_in_folder(&self, owner: &str) -> Result<bool> {
+        self.revocations.has_ended(self.hash_of(owner))
+    }
+
+    /// It must confirm no guess at a name. An id sees to that, and a token of version 0.3 takes the office's key instead.
+    fn hash_of(&self, owner: &str) -> blake3::Hash {
+        match name_of(owner) == owner {
+            true => blake3::keyed_hash(&self.bare_name_key, owner.as_bytes()),
+            false => blake3::hash(owner.as_bytes()),
+        }
     }
 
     /// `None` while the folder has a suspension that the store lacks.

@@ -310,6 +310,7 @@ impl Conversation {
             | Change::ForCarrier { .. }
             | Change::Received(..)
             | Change::Keyed { .. }
+            | Change::RevocationCounted(..)
             | Change::Copied { .. } => {}
         }
     }

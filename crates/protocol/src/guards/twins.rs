@@ -119,10 +119,11 @@ impl Twins {
     /// since the next start hears those before it serves. Returns when to be called again.
     fn tell_of_deliveries(&mut self, now: Time, links: &mut Links) -> Time {
         loop {
-            let first = || {
+            let first = |is_for_all| {
                 let mut all: Vec<_> = self.relays.iter().map(|(link, (.., up_at))| (*up_at, *link)).collect();
                 all.sort_unstable();
-                all.into_iter().take(relays_told(links)).map(|(_, link)| link).collect()
+                let told = if is_for_all { all.len() } else { relays_told(links) };
+                all.into_iter().take(told).map(|(_, link)| link).collect()
             };
             match self.news.next(now, links.tuning().deliveries_pause, first) {
                 Ok(link) => links.send_upkeep(link, &self.hello(None, self.news.may_wait(now))),

@@ -215,6 +215,11 @@ impl LinkManager {
         self.guards.on_progress(raise, gap.unwrap_or_default());
     }
 
+    /// The next round of that news waits for no pause, and goes to all.
+    pub fn tell_every_relay(&mut self) {
+        self.guards.tell_every_relay();
+    }
+
     /// No share may leave until enough relays to outvote the jammers have heard of that.
     pub fn press_news(&mut self) {
         self.guards.press_news();

@@ -57,6 +57,7 @@ impl Office {
                 *counter += if self.owned.holds(to) { messages } else { 0 };
                 return self.tell_of_keyed(order, by, keyings);
             }
+            Change::RevocationCounted(by, keyings) => return self.tell_of_revocation(by, keyings),
             Change::Refused(refusal) => return self.on_refusal(&refusal),
             Change::ParcelsInDoubt(until) if self.member.is_some() => {
                 return self.lineage.replays.on_stored(Some(until));

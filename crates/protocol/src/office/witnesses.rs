@@ -63,15 +63,26 @@ impl Office {
         if by != self.lineage.incarnation() {
             return;
         }
+        self.tell_of_keyings(keyings);
+        if self.witnesses.last_in_quiet_copy.take_if(|last| order <= *last).is_some() {
+            self.links.press_news();
+        }
+    }
+
+    pub(super) fn tell_of_revocation(&mut self, by: Incarnation, keyings: u64) {
+        if by == self.lineage.incarnation() {
+            self.tell_of_keyings(keyings);
+            self.links.tell_every_relay();
+        }
+    }
+
+    fn tell_of_keyings(&mut self, keyings: u64) {
         self.tell_of_accepted();
         let epoch = self.lineage.living.era.epoch;
         self.tell_relays(|start| {
             start.accepted = start.accepted.map(|(_, accepted)| (epoch, accepted));
             start.keyings = Some(keyings);
         });
-        if self.witnesses.last_in_quiet_copy.take_if(|last| order <= *last).is_some() {
-            self.links.press_news();
-        }
     }
 
     /// It needs no timer, since pings wake the office every few seconds.

@@ -244,6 +244,8 @@ pub enum Command {
     SetWatermarkOf07(OfficeId, super::WatermarkOf07),
     /// Comes before the `ForgetCursor`s that it covers.
     SetWatermark(OfficeId, Watermark),
+    /// From a client, once a token is revoked. It counts as a keying, so relays show a snapshot that undoes it.
+    CountRevocation,
 }
 
 /// The mail up to an order had been accepted when running time read `as_of`, which was no later than `network_time`.
@@ -335,7 +337,7 @@ impl Command {
             | Self::EraseKeys(..)
             | Self::MarkQuiet { .. } => {}
             Self::ForgetWords(..) | Self::SetReplyKey(..) | Self::SetSealingKeys(_) | Self::TellOfLack(..) => {}
-            Self::SettleArrived { .. } => {}
+            Self::SettleArrived { .. } | Self::CountRevocation => {}
             Self::DoubtParcelsUntil(_) | Self::Retired | Self::CountSleeps { .. } => {}
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Release { .. } => {}
             Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) | Self::MarkUnwitnessed => {}
@@ -417,7 +419,7 @@ impl Command {
             Self::SetKeyReturn(_) | Self::Claim(_) | Self::EndLeases(_) | Self::Turn(..) => None,
             Self::TellOfFetching | Self::SetSealingKeys(_) | Self::TellOfLack(..) => None,
             Self::Retired | Self::CountSleeps { .. } => None,
-            Self::DoubtParcelsUntil(_) => None,
+            Self::DoubtParcelsUntil(_) | Self::CountRevocation => None,
             Self::Release { .. } | Self::HandOnReceipt(..) | Self::MarkUnwitnessed | Self::MarkQuiet { .. } => None,
             Self::Start { .. }
             | Self::Stop
@@ -478,6 +480,8 @@ pub enum Change {
         messages: u64,
         is_rescue: bool,
     },
+    /// With the count of that incarnation's keyings.
+    RevocationCounted(crate::Incarnation, u64),
     /// It has left the inbox. Each piece of a file has one.
     Collected(Incoming),
     /// Comes before its `Collected`.

@@ -66,10 +66,9 @@ fn take_room_for_tombstones<T: Tables>(
 }
 
 fn count_keying<T: Tables>(tables: &mut T, first: Outgoing, messages: u64) -> Vec<Change> {
-    let Some(start) = &mut tables.header().start else { return Vec::new() };
-    (start.keyings, start.is_quiet) = (start.keyings + 1, false);
+    let Some((by, keyings)) = tables.header().count_keying() else { return Vec::new() };
     let (order, to, is_rescue) = (first.order, first.id.to, first.rescues > 0);
-    vec![Change::Keyed { order, by: start.incarnation, keyings: start.keyings, to, messages, is_rescue }]
+    vec![Change::Keyed { order, by, keyings, to, messages, is_rescue }]
 }
 
 pub fn key_patch<T: Tables>(tables: &mut T, id: MessageId, patch: &PatchKeying) -> Result<Vec<Change>, T::Error> {

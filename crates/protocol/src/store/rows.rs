@@ -62,6 +62,13 @@ impl Header {
         self.clock_offset.and_then(|(offset, is_fresh)| is_fresh.then_some(now + offset))
     }
 
+    /// Gives the incarnation, and its count.
+    pub(super) fn count_keying(&mut self) -> Option<(Incarnation, u64)> {
+        let start = self.start.as_mut()?;
+        (start.keyings, start.is_quiet) = (start.keyings + 1, false);
+        Some((start.incarnation, start.keyings))
+    }
+
     /// Network time is then unknown until it is set again, but no earlier than the last offset gives.
     pub(super) fn doubt_clock(&mut self) {
         self.clock_offset.iter_mut().for_each(|(_, is_fresh)| *is_fresh = false);
@@ -130,7 +137,7 @@ pub struct Start {
     pub is_unwitnessed: bool,
     /// The relays have been told of all its mail, and would have heard at once of any more.
     pub is_quiet: bool,
-    /// How many trains it has keyed.
+    /// How many trains it has keyed, and tokens it has revoked.
     pub keyings: u64,
     /// As it first heard it, if it had accepted mail by then. That dates the mail.
     pub first_offset: Option<ClockOffset>,

@@ -263,7 +263,7 @@ pub struct StartRank {
     /// Starts with no link can bring a store that has gone back to the same number again.
     #[n(4)]
     pub incarnation: Option<crate::Incarnation>,
-    /// How many trains this start has keyed.
+    /// How many trains this start has keyed, and tokens it has revoked.
     #[n(5)]
     pub keyings: Option<u64>,
 }

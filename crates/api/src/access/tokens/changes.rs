@@ -114,7 +114,7 @@ impl Tokens {
             let Some(token) = self.stored(name)?.map(|stored| Token::parse(name, stored)).transpose()? else {
                 continue;
             };
-            if self.revocations.has_ended(&token.owner)? {
+            if self.has_ended_in_folder(&token.owner)? {
                 let Change { provided, edits } = self.revoke(&token);
                 all.provided.extend(provided);
                 all.edits.extend(edits);
@@ -129,7 +129,7 @@ impl Tokens {
         if *copied != latest {
             let documents = self.reader.lock().document_names(ENDED_PREFIX)?;
             let mut owners = documents.iter().map(|document| &document[ENDED_PREFIX.len()..]);
-            owners.try_for_each(|owner| self.revocations.end(owner))?;
+            owners.try_for_each(|owner| self.end_in_folder(owner))?;
             *copied = latest;
         }
         Ok(())

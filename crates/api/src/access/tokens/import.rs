@@ -157,12 +157,12 @@ impl Tokens {
     fn is_revoked_in(&self, files: &Files, name: &str, record: &Record) -> Result<bool> {
         let owner = owner_of(name, record.id.as_deref());
         let has_ended = self.reader.lock().document(&format!("{ENDED_PREFIX}{owner}"))?.is_some();
-        Ok(has_ended || files.is_revoked(name, record) || self.revocations.has_ended(&owner)?)
+        Ok(has_ended || files.is_revoked(name, record) || self.has_ended_in_folder(&owner)?)
     }
 
     /// Call it after [`Self::import`] has been committed. Files that are put back later only add revocations.
     pub(super) fn erase_imported_files(&self) -> Result<()> {
-        Files::read(&self.folder)?.ended.iter().try_for_each(|owner| self.revocations.end(owner))?;
+        Files::read(&self.folder)?.ended.iter().try_for_each(|owner| self.end_in_folder(owner))?;
         let (dir, files) = (self.folder.path(), token_files(&self.folder)?);
         let lists = [dir.join(IN_USE), dir.join(IN_BACKUP), self.folder.data_path().join(IN_USE)];
         files.into_iter().map(|(path, ..)| path).chain(lists).try_for_each(|path| erase(&path))

@@ -12,6 +12,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use splitmesh_protocol::store::Command;
 use std::sync::Arc;
 
 const LONGEST_BODY: usize = 64 << 10;
@@ -47,7 +48,20 @@ pub async fn take_in(api: &Api) -> Result<()> {
     commit(api, |tokens| Ok((tokens.import().map_err(internal)?, ()))).await?;
     api.tokens.erase_imported_files().map_err(internal)?;
     crate::members::peers::catch_up(api).await?;
-    commit(api, |tokens| Ok((tokens.take_in_revocations().map_err(internal)?, ()))).await
+    let lacking = |tokens: &Tokens| {
+        let change = tokens.take_in_revocations().map_err(internal)?;
+        let has_any = !change.edits.is_empty();
+        Ok((change, has_any))
+    };
+    if commit(api, lacking).await? {
+        tell_relays(api).await;
+    }
+    Ok(())
+}
+
+/// They can then show a snapshot that undoes the revocation, which stands even if this fails.
+async fn tell_relays(api: &Api) {
+    let _ = api.office.apply(Command::CountRevocation).await;
 }
 
 async fn commit<T>(api: &Api, work_out: impl Fn(&Tokens) -> Result<(Change, T)>) -> Result<T> {
@@ -90,10 +104,13 @@ pub async fn revoke(api: App, access: Access, Named(name): Named<String>) -> Res
     loop {
         let token = tokens.existing(&name)?;
         // A member waits for the log, or it could hide a token that the others still take.
-        let has_ended = is_plain && tokens.revocations.end(&token.owner).is_ok();
+        let has_ended = is_plain && tokens.end_in_folder(&token.owner).is_ok();
         let Change { provided, edits } = tokens.revoke(&token);
         match api.office.note_provided(provided, edits).await {
-            Ok(true) => drop(tokens.revocations.end(&token.owner)),
+            Ok(true) => {
+                let _ = tokens.end_in_folder(&token.owner);
+                tell_relays(&api).await;
+            }
             Ok(false) if !is_plain => continue,
             Err(error) if !has_ended => return Err(error),
             Ok(false) | Err(_) => {}

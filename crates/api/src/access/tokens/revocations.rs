@@ -74,11 +74,11 @@ impl Revocations {
         Ok(names.filter(|name| u64::from_str_radix(name, 16).is_ok()).map(str::to_owned).collect())
     }
 
-    pub(super) fn end(&self, owner: &str) -> Result<()> {
+    pub(super) fn end(&self, owner: blake3::Hash) -> Result<()> {
         self.add(self.path_of(owner))
     }
 
-    pub(super) fn has_ended(&self, owner: &str) -> Result<bool> {
+    pub(super) fn has_ended(&self, owner: blake3::Hash) -> Result<bool> {
         let path = self.path_of(owner);
         Ok(self.unwritten.lock().contains(&path) || path.try_exists()?)
     }
@@ -112,7 +112,7 @@ impl Revocations {
         self.path().join("suspensions")
     }
 
-    fn path_of(&self, owner: &str) -> PathBuf {
-        self.path().join(&blake3::hash(owner.as_bytes()).to_hex()[..32])
+    fn path_of(&self, owner: blake3::Hash) -> PathBuf {
+        self.path().join(&owner.to_hex()[..32])
     }
 }

@@ -45,7 +45,7 @@ impl<'a> StoppedTokens<'a> {
     /// Either the folder or the store is enough, and the office gives it to the other.
     pub fn revoke(&mut self, name: &str) -> Result<()> {
         let token = self.tokens.existing(name)?;
-        let in_folder = self.tokens.revocations.end(&token.owner);
+        let in_folder = self.tokens.end_in_folder(&token.owner);
         in_folder.or(self.commit(self.tokens.revoke(&token)))
     }
 

@@ -6,7 +6,7 @@ import { truncateSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { beforeEach, test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, emptyInbox, list, settled, until } from "./network.js";
+import { call, deliver, emptyInbox, list, PATIENCE_MS, settled, until } from "./network.js";
 
 setUp();
 
@@ -87,7 +87,8 @@ test("a file that the browser cannot hold goes straight to disk, or else is repo
   const picked = `navigator.storage.getDirectory().then((folder) => folder.getFileHandle("f", { create: true }))`;
   await tab.page.evaluate(`window.showSaveFilePicker = () => ${picked}; 0`);
   await tab.press("Save film.mp4");
-  await tab.sees("film.mp4 was saved");
+  // The office must prove itself before each of 512 stretches, so this is many steps' work.
+  await tab.page.getByText("film.mp4 was saved").waitFor({ timeout: 5 * PATIENCE_MS });
   assert.equal(await tab.page.evaluate(`${picked}.then((file) => file.getFile()).then((file) => file.text())`), "reel");
 
   await tab.page.evaluate(() => {

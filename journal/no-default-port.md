@@ -58,7 +58,7 @@ That narrows the hole and does not close it. These three follow from reading:
 
 Under a real systemd, a new office serves the unit's port with `"none"`, also after the package is installed again. With the unit masked it has no port and `doctor` says so. With the unit masked and no `api` at all it stays down, and says what to add. A second office on one machine was told to give its unit "the address in api", which it no longer has.
 
-## The argument for the fault model
+## An argument for the fault model, which was refuted
 
 **The case:** an office's settings name a plain port, no service manager holds it, and no process of the office runs.
 
@@ -76,3 +76,12 @@ and on the second no code of ours runs. So it either stops working on the first,
 | Change all tokens at each start. | Every program and link then stops at each restart, and the mail that was written to the port is still lost. |
 
 The first row answers the tester above, who was right that a keeper would pass `named_port_taken_while_down` as it is written. That script stops one process, since that is all there are.
+
+**Refuted** by a second independent tester (a model), so it stays a known issue.
+
+- "No process of the office runs" is a choice of the design, written into the case. Any bug could be moved beyond the model that way.
+- A keeper does more than move a number. Stops, crashes and upgrades are faults that the model bears, and each opens the port today. With a keeper only a boot would, or a second fault.
+- For offices from `up` it needs no further process. In the script, `up` still runs while its office is down, and it could hold the port as systemd does.
+- That a client writes a lasting token before it reads is our guide's design too. For new offices, TLS and `api.sock` are designs that do better, and we ship both.
+
+What stands is narrower: from a boot to the first start, nothing helps a program that already writes to a plain port.

@@ -37,3 +37,6 @@ vacated.
 `add` now refuses a folder with a key for a slot that has been used, and names `replace`, which still puts a relay back on purpose. That also refuses the repeat of an `add`
 that was cut off in such a slot, which the same `replace` finishes. The host's roster could tell the two apart, but asking for that needs a new errand, and every `add` would then fail at a host of 0.7.
 As it is, only one into a vacated slot does. `operator enrol` still takes an old request, since a vacancy does not name the key that it ended.
+
+A second tester (a model) found that `add` also refuses after the slot has gone to another relay, and after a rotation of the operator's key.
+Its message names the lowest vacant slot, which need not be the one that the relay had. `replace` takes the folder only for that one.

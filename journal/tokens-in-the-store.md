@@ -72,6 +72,7 @@ One power cut did seem to suspend every token. The rig had given a file with two
    Nor is one noticed if the office is killed between their answer and the next write, or if it was taken between a restore and its first link. For members, every member's disk must go back.
    This is a bug and no limit of the model, since a design helps: the office could sign a count of its revocations into the roster, which outlasts relays. That shows every office when staff leave, and needs a new field.
    Claiming an epoch at each revocation needs none, but a crash during that claim changes the store's id, and voids the sealed mail that waits. To suspend at each forgotten start would lock staff out after every long weekend.
+   The same goes for a token that is revoked at a stopped office, if the snapshot comes back before its next start (`snapshot_undoes_a_stopped_revocation`).
 3. **A person can resume the wrong token**, if both `revocations` and the later `data` are gone. Every copy of the revocation is gone, and the doubt is marked. A copy at the relays would miss one that was made with no link. To allow only new secrets would still leave a person to know who has left.
 
 ## Two later fixes
@@ -83,6 +84,21 @@ We first charged these rounds to the allowance for probes, as other news is. Tha
 
 **A token of 0.3 has no id,** so the name of its file in `revocations` confirmed a guess at its own (`revocation_confirms_a_name_of_03`). That hash is now under the office's key.
 A successor cannot read such a file, but no guide gives it that folder, and it suspends every token. Salting with the token's digest would serve a successor, but 0.7's lists name tokens without one, and `token resume --can` changes it.
+
+**An independent tester (a model)** found no false `store_rolled_back`, and no suspended token, after these followed a revocation by 0 to 2 s: six power cuts of one machine, and five kills of one to three members.
+Nor after 200 revocations and a kill among relays of 0.7. Those relays showed a snapshot, also when they had been paused during the revocation. So did today's for a snapshot of all three members. A locked key is not asked for again.
+By reading, there is one cost. A revocation ends a quiet spell as mail does, so a crash in the next 30 s, or 60 s among members, leaves the next start unwitnessed.
+
+**Is a revocation that no relay has heard of beyond the fault model?** Only in part, by the same tester.
+
+| refutation | verdict |
+| --- | --- |
+| With the line down, refuse to revoke. | It fails: the token then works for certain. |
+| Suspend at each start that may follow a snapshot. | It fails: that is every start, since a stopped office's snapshot looks like a clean stop. |
+| Keep a copy elsewhere on the machine. | It fails: the case is the whole disk. |
+| At a stopped office whose line is up, `token revoke` could tell the relays. | **It holds.** The command has the key and the roster, so that the news stays on the disk is our choice. This part is a known issue. |
+
+So the row covers an office whose line has been down since the revocation, and not one that was only stopped.
 
 ## Wrong guesses
 

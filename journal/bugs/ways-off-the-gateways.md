@@ -26,3 +26,6 @@ The file's time of change could date its gateways, but any copy or edit moves th
 
 **What remains:** the delegate ends an office's gateways and later gives them again, while that office hears neither. A stolen observer can then give it the first word alone.
 The office sees just what it would if the second had never been signed.
+
+An independent tester (a model) read both fixes, and found no office that they strand. If its gateways are dead, headquarters could not reach it before either, and the guide's two lines in `settings.toml` free it.
+But an ignored `proxy = "none"` reads `applied`, and the guide now says so. Gateways from the environment are guarded only while the office runs on them: the delegate can move it to others, and then end those.

@@ -20,6 +20,7 @@ from rig.group import Group
 from rig.office import digest
 from rig.replicas import flip_row, owner_of
 from rig.verdict import CONTROL, need, run, say, until, within
+from rig.zones import await_spread
 
 
 def cells(member, table):
@@ -45,6 +46,7 @@ def test():
     net = Group(members=3)
     hub, field = net.offices
     net.healthy()
+    await_spread(net)
     field.greet(hub)
     field.signal(SIGSTOP)
     sent = {}

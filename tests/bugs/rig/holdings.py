@@ -6,6 +6,7 @@ from signal import SIGCONT, SIGSTOP
 
 from .office import digest
 from .verdict import need, until, within
+from .zones import await_spread
 
 DRAFT = "0" * 32
 
@@ -30,6 +31,8 @@ class Holdings:
 
     def __init__(self, net, collected=140, is_earlier_release=False):
         self.net, (hub, field) = net, net.offices
+        # A member that took the conversation later would never have heard the recipient, and split nothing for it.
+        await_spread(net)
         bodies = [b"collected %d" % number for number in range(collected)]
         ids = hub.batch(field, [({"Idempotency-Key": digest(body)}, body) for body in bodies])
         need(len(field.take(collected, 120)) == collected, "not delivered")

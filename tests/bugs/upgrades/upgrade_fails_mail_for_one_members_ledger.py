@@ -18,12 +18,14 @@ from rig.office import digest
 from rig.program import PROGRAM, release
 from rig.replicas import flip_row
 from rig.verdict import CONTROL, run, say, until
+from rig.zones import await_spread
 
 
 def test():
     net = Group(program=release("0.5"))
     hub, field = net.offices
     until(lambda: all(it.get("/v1/status")["group"]["failures_to_spare"] for it in net.members), 90, "none can fail")
+    await_spread(net)
     field.greet(hub)
     field.signal(SIGSTOP)
     sent = {hub.insist(field, body): digest(body) for body in (b"note %d" % number for number in range(5))}

@@ -1,4 +1,4 @@
-//! `sim.json`: what each office pays in links, bytes and frames, which must not grow with the network.
+//! `sim.json`: what each office and relay pays in links, bytes and frames, which should not grow with the network.
 
 use super::pipe::Pipe;
 use super::world::Sim;
@@ -24,10 +24,13 @@ pub struct Figures {
     down_frames: Spread,
     idle_up_bit_s: Option<Spread>,
     idle_down_bit_s: Option<Spread>,
+    relay_links: Spread,
+    relay_up_bytes: Spread,
+    relay_idle_up_bit_s: Option<Spread>,
     counts: BTreeMap<&'static str, u64>,
 }
 
-/// Over all offices.
+/// Over all offices, or all relays.
 #[derive(Clone, Copy, Debug, Serialize)]
 struct Spread {
     mean: f64,
@@ -36,8 +39,8 @@ struct Spread {
 }
 
 impl Spread {
-    fn of(sim: &Sim, value: impl Fn(usize) -> f64) -> Self {
-        let mut values: Vec<f64> = (0..sim.offices()).map(value).collect();
+    fn of(nodes: &[Node], value: impl Fn(Node) -> f64) -> Self {
+        let mut values: Vec<f64> = nodes.iter().copied().map(value).collect();
         values.sort_by(f64::total_cmp);
         let at = |place: usize| values.get(place).copied().unwrap_or_default();
         let mean = values.iter().sum::<f64>() / values.len().max(1) as f64;
@@ -45,20 +48,28 @@ impl Spread {
     }
 }
 
+fn offices_and_relays(sim: &Sim) -> (Vec<Node>, Vec<Node>) {
+    sim.workload().nodes().partition(|node| matches!(node, Node::Office(_)))
+}
+
 impl Figures {
     pub fn of(sim: &Sim) -> Self {
-        let per_office =
-            |count: fn((Pipe, Pipe)) -> u64| Spread::of(sim, |office| count(sim.pipes(Node::Office(office))) as f64);
+        let (offices, relays) = offices_and_relays(sim);
+        let per_office = |count: fn((Pipe, Pipe)) -> u64| Spread::of(&offices, |node| count(sim.pipes(node)) as f64);
+        let links = |node| sim.host(node).sockets.links().len() as f64;
         Self {
             events: sim.events(),
             messages: sim.workload().traffic.len(),
-            links: Spread::of(sim, |office| sim.host(Node::Office(office)).sockets.links().len() as f64),
+            links: Spread::of(&offices, links),
             up_bytes: per_office(|(up, _)| up.bytes),
             down_bytes: per_office(|(_, down)| down.bytes),
             up_frames: per_office(|(up, _)| up.frames),
             down_frames: per_office(|(_, down)| down.frames),
             idle_up_bit_s: None,
             idle_down_bit_s: None,
+            relay_links: Spread::of(&relays, links),
+            relay_up_bytes: Spread::of(&relays, |node| sim.pipes(node).0.bytes as f64),
+            relay_idle_up_bit_s: None,
             counts: sim.counts().clone(),
         }
     }
@@ -70,13 +81,16 @@ impl Figures {
         }
         (0..sim.workload().relays.len()).try_for_each(|relay| sim.act(Action::Honest { relay }))?;
         sim.run_for(QUIETING);
-        let before: Vec<_> = (0..sim.offices()).map(|office| sim.pipes(Node::Office(office))).collect();
+        let before = BTreeMap::from_iter(sim.workload().nodes().map(|node| (node, sim.pipes(node))));
         sim.run_for(time);
-        let rate = |bytes: fn((Pipe, Pipe)) -> u64| {
-            let since = |office| bytes(sim.pipes(Node::Office(office))) - bytes(before[office]);
-            Some(Spread::of(sim, |office| since(office) as f64 * 8.0 / time.as_secs_f64()))
+        let (offices, relays) = offices_and_relays(sim);
+        let rate = |nodes, bytes: fn((Pipe, Pipe)) -> u64| {
+            let since = |node| bytes(sim.pipes(node)) - bytes(before[&node]);
+            Some(Spread::of(nodes, |node| since(node) as f64 * 8.0 / time.as_secs_f64()))
         };
-        (self.idle_up_bit_s, self.idle_down_bit_s) = (rate(|(up, _)| up.bytes), rate(|(_, down)| down.bytes));
+        self.idle_up_bit_s = rate(&offices, |(up, _)| up.bytes);
+        self.idle_down_bit_s = rate(&offices, |(_, down)| down.bytes);
+        self.relay_idle_up_bit_s = rate(&relays, |(up, _)| up.bytes);
         Ok(())
     }
 

@@ -39,4 +39,4 @@ A bound on a wait should be judged over many seeds. Until then, a red test of th
 - The fixes of [both](scale-0.8.md#late-relays-pass-for-losses) [collapses](slow-commits.md) are shown only in the simulator, and no run at scale recorded the rates or windows that would prove their causes.
 - No record of clients was checked against the promises after these changes, beyond CI's outside checks and the lab's checker at scale.
 - ARM ran only under emulation, and the container recipe never ran.
-- `a_failed_read_of_a_queued_message_is_tried_again` met no fault in 11 runs of 24 on a busy machine, since no load read `store.db` itself. Why was not traced. It now repeats its set-up until the fault strikes, and every try must deliver. Only its author has read that change.
+- `a_failed_read_of_a_queued_message_is_tried_again` met no fault in 11 runs of 24 on a busy machine, since no load read `store.db` itself. It repeated its set-up until the fault struck, and [was later traced](chance-failures-rust.md).

@@ -1,0 +1,42 @@
+# Rust tests that failed by chance
+
+Two of CI's runs had failed in a Rust test that passes elsewhere. So the tests with real time, threads and disks were read and looped on a busy machine (32 cores, load 150 to 500), and the seeded ones were checked for being so.
+
+## Causes
+
+| test | cause | change | failures before, and after |
+| --- | --- | --- | --- |
+| `held_mail_is_listed_without…` | A row holds three running times, whose nanoseconds are varints. A quick start gave 22 pages of 92, and a slower one 24 of 96, against a bound of a quarter. | The clock is stopped. The backlog is twice as long and the bound a seventh: it reads 23 of 189, and one more span would make 29. | 44 and 0 of 150 |
+| `the_disk_is_blamed_only_for…` | `tracing` caches whether an event is wanted. While there is one subscriber, it asks only the thread that first reaches the event, and a neighbouring test has none. | A global subscriber that discards | 30 and 0 of 150, beside those neighbours |
+| `a_failed_read_of_a_queued_message…` | Of the five pages that the load read, four came from the WAL in every run, and the third in 6 runs of 12. | The message is stamped and the WAL copied before the start. The repeats and the 3,600 other messages are gone. | no fault struck in 6 of 12, and 0 of 47 failed |
+| `bytes_both_ways_agree…` | The count was read before `ss`, which walks every process while the links stay busy. | It is read on both sides of `ss`, within the same 5%. | never seen: the gap reached 1% |
+
+The third test meant to push a row out of the WAL with other mail. But a start stamps the deadlines of waiting mail, which writes those rows again. By its place, the page that varied is the leaf of the index by queue. That would follow the order of two blinded columns, which a store's random key decides. This last step was not shown.
+
+## Are the seeded tests deterministic?
+
+A preloaded library counted each test's allocations and their bytes, in two runs. A run that takes another path differs by thousands.
+
+| tests | compared | outcome |
+| --- | --- | --- |
+| `flow`, `roster`, `placement`, `protocol`, `hostile`, `sharing` | all | equal, but for one allocation of the harness |
+| the lab's `sim` | 100 of 528 | the same |
+| lockstep | one seed's trace, 141 times | equal. Its fingerprint is also the same on one core and on 32, and from another folder's build. |
+| the group's simulator | all, and the logs of 610 seeds three times | **9 seeds vary**, all among the 160 whose rounds overlap |
+
+tokio wakes the watchers of a channel in a random order. The scheduler sorts tasks for that reason, but futures in one `FuturesUnordered` are polled as they were woken, which is the likely cause. A seed for tokio needs its unstable build. Each of the nine had only 2 to 7 different runs in about 45, and passed 60 of 60, so they were left.
+
+## Loops
+
+Apart from the above and the two below, none failed: 8 runs of `tests/commands`, 5 of the API's tests, 6 of the lab's on real processes, 9 of the store's, and 26 to 42 of each small program.
+
+For a minute the machine had no threads left. One test of the store, one of lockstep and five cases of the disk's sweep failed with that error. Two more failures are not explained:
+
+- `a_seed_replays_exactly` of lockstep differed once, across that minute. A traced node that cannot start a thread would take another path.
+- One later case of the same sweep waited 90 s for a delivery, and 271 runs of it and its neighbours passed. The workers that had panicked had left relays running, and all test networks have the same keys, so those may have reached a new network. Over 6,000 cases of the whole sweep passed in another process.
+
+## Wrong guesses
+
+- That random keys fed the page counts. It was the clock.
+- That the limit lay at 268 ms, where nanoseconds take a fifth byte. A clock stopped at 100 ms already gives 24 of 96, and one at 300 ms gives 23.
+- That a file's time of birth, which the totals hold, would make lockstep vary. No trace showed it.

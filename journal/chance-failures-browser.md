@@ -23,7 +23,7 @@ Plain loops are too slow, at 7 minutes a run. So all the tests were read beside 
 | probe | what it brings out | found |
 | --- | --- | --- |
 | Random delays of up to 700 ms in the proxy | Answers out of order, and pages that load slowly | The unstyled page, and the 512 proofs |
-| Random delays of up to 500 ms in encryption | A reload that beats the stored copy | One test, of 7 that reload so |
+| Random delays of up to 500 ms in encryption | A reload that beats the stored copy | One test, probably |
 | Random pauses of up to 3 s before the driver's steps | Tests that need to be quick | Nothing |
 | The page's double click stretched to 50 s | Tests that need to be slow | Nothing |
 | The page moved between press and release | A click that a banner makes miss | It misses |
@@ -32,7 +32,7 @@ Plain loops are too slow, at 7 minutes a run. So all the tests were read beside 
 | kind | evidence | fix |
 | --- | --- | --- |
 | Until its style comes, a page is not painted and takes no keys, but the driver calls the token's field visible. Every sign-in after a sign-out could hang, and two checks for a locked page could give either answer. | Failed twice under delays | Wait for the page's own `data-screen`. |
-| A reload came before the page had encrypted its last change. | Failed once under delays | Wait until no encryption is under way. The test starts none, so a missing one still fails. |
+| A reload came before the page had encrypted its last change. | Failed once under delays, with this cause inferred | Wait until no encryption is under way. The test starts none, so a missing one still fails. |
 | A "full" disk had room, if an earlier letter's receipt came late. | Forced: 204 where 507 was due | Use an office that has had no mail, in two tests. |
 | A banner comes or goes between press and release. Firefox takes a round trip between the two. | Forced | The tests capture the pointer. |
 | One wait covered 512 proofs in a row: 16 to 19 s of its 60, at a load of 300. | Failed twice under delays | That wait is five times as long. |
@@ -46,7 +46,9 @@ Plain loops are too slow, at 7 minutes a run. So all the tests were read beside 
 One test could not fail. "A file is saved though the office takes long" delayed requests by their `Range`, which the proxy's rules
 never saw. They now do, and the test asserts that it has delayed one.
 
+After the fixes, all tests passed twice in Firefox and once in Chromium with no probe, at loads of 170 to 500.
+
 ## The outside check and the clients
 
 Nothing failed, and nothing was changed. The bound nearest to its measure is the 60 s for a wait with nothing in its way. The longest
-of a run was 4 to 17 s at a load of about 150 on 32 cores, and 13 to 34 s at about 400.
+of a run lay between 2 and 34 s in 49 runs. It rose with the machine's load, which was 100 to 500 on 32 cores.

@@ -8,7 +8,7 @@ Two of CI's runs had failed in a Rust test that passes elsewhere. So the tests w
 | --- | --- | --- | --- |
 | `held_mail_is_listed_without…` | A row holds three running times, whose nanoseconds are varints. A quick start gave 22 pages of 92, and a slower one 24 of 96, against a bound of a quarter. | The clock is stopped. The backlog is twice as long and the bound a seventh: it reads 23 of 189, and one more span would make 29. | 44 and 0 of 150 |
 | `the_disk_is_blamed_only_for…` | `tracing` caches whether an event is wanted. While there is one subscriber, it asks only the thread that first reaches the event, and a neighbouring test has none. | A global subscriber that discards | 30 and 0 of 150, beside those neighbours |
-| `a_failed_read_of_a_queued_message…` | Of the five pages that the load read, four came from the WAL in every run, and the third in 6 runs of 12. | The message is stamped and the WAL copied before the start. The repeats and the 3,600 other messages are gone. | no fault struck in 6 of 12, and 0 of 47 failed |
+| `a_failed_read_of_a_queued_message…` | Of the five pages that the load read, four came from the WAL in every run, and the third in 6 runs of 12. | The message is stamped and the WAL copied before the start. The repeats and the 3,600 other messages are gone. | no fault struck in 6 of 12, and 0 of 48 failed |
 | `bytes_both_ways_agree…` | The count was read before `ss`, which walks every process while the links stay busy. | It is read on both sides of `ss`, within the same 5%. | never seen: the gap reached 1% |
 
 The third test meant to push a row out of the WAL with other mail. But a start stamps the deadlines of waiting mail, which writes those rows again. By its place, the page that varied is the leaf of the index by queue. That would follow the order of two blinded columns, which a store's random key decides. This last step was not shown.
@@ -28,7 +28,7 @@ tokio wakes the watchers of a channel in a random order. The scheduler sorts tas
 
 ## Loops
 
-Apart from the above and the two below, none failed: 8 runs of `tests/commands`, 5 of the API's tests, 6 of the lab's on real processes, 9 of the store's, and 26 to 42 of each small program.
+Apart from the above and the two below, none failed: 8 runs of `tests/commands`, 5 of the API's tests, 5 of the lab's on real processes, 10 of the store's, and 26 to 42 of each small program.
 
 For a minute the machine had no threads left. One test of the store, one of lockstep and five cases of the disk's sweep failed with that error. Two more failures are not explained:
 

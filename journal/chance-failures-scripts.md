@@ -1,0 +1,38 @@
+# Scripts that failed by chance
+
+CI runs each of the 1,148 scripts in `tests/bugs` once, so a failure in a thousand runs is a failure in most runs of CI. They were looped with debug builds, on 32 cores with a load of 80 to 400.
+About 5,000 runs had four failures of the scripts' own, and none of the product's. Each script ran at least twice, unless it was added meanwhile. Short ones with races, and new ones, ran about seven times.
+
+| script | cause | how that is known | cure |
+| --- | --- | --- | --- |
+| `failed_count_then_kill` | A thread writes the log, and the kill came before it had written the awaited line. | By reading. The log lacked the line, and the product logs it before it answers. | `Node.logged` waits until that thread sleeps, for every script. Two scripts now ask before their kill. |
+| `stale_member_is_copied_in_an_outage` | It needs over 256 entries in the log. The 600 sends of four clients can share fewer. | With eight clients, the set-up failed in two runs of two. | One client, so 600 entries |
+| `pages_go_bad_under_load` | It spoiled a page and then looked whether the member had noticed, so it always spoiled one too many. That one hit the new copy before it was opened, which rightly costs a start. | The member's log | It looks first. |
+| `repair_defers_to_a_sound_member` | Members take their conversations just after they count as healthy. One that takes it while the recipient is paused has never heard that office, and splits nothing. | A forced move left the note unsplit in three runs of three, and without one it was split at once. | Six scripts wait for the spread first. |
+
+The last cause had been guessed before, and put down to earlier releases. It is today's too.
+
+## Bounds that looked near
+
+None was changed.
+
+| script | bound | measured |
+| --- | --- | --- |
+| `overloaded_member_passes_memory` | 40 MB | 27 to 35 in 25 runs on a crowded machine, and 33 to 36 in 24 runs that had first call on the cores |
+| `index_memory` | 150 MB | 135 or 136 in 4 runs |
+| `received_before_it_was_sent` | 10 ms early | Never early in 21 runs |
+| Waits in `versions_share_a_network` and behind gateways | 10 s | 1.9 s at most, on the clock that allows for load |
+| The longest script | 600 s | 369 s |
+
+Scripts that must fail and take up to 50 s were given one try, where CI gives three. Each showed its bug in every run.
+
+## Wrong guesses
+
+- The memory bound and the expected failures seemed the likeliest causes. Neither failed once.
+- Of the four causes, reading the new scripts beforehand found none.
+- More jobs seemed to mean more evidence. With 52 beside other work, the machine ran out of its 32,768 threads, and 35 runs failed in those minutes. They are not counted above. Most name that error, and the rest are put down to it by their time.
+
+## What is left
+
+Four different failures, each seen once, suggest more that were not seen. At this load the rate was about one in 1,250 runs. CI's load is lower, and its rate was not measured.
+About 30 scripts still need to win a race for their set-up, such as pausing a transfer halfway. None lost it here.

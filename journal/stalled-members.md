@@ -1,0 +1,53 @@
+# A member that stalls, and the window on the log
+
+**Decision.** [The window on the log](members-read.md#the-window) narrows only for a backlog that is over 8 ms and also over a quarter of the time that the entry took.
+
+## The problem
+
+[At scale](scale-0.8.md#a-second-question-for-more-machines), one survivor lost half its processors to its host, and headquarters' intake halved. [The window of work](slow-commits.md) binds only at commits of a second, and these took about a third of that.
+But a member has a second window, which that simulator lacks. It narrows while any member's last batch took over 8 ms, since a shorter queue makes shorter batches.
+
+**That is false for a member whose processor is taken away.** Its batches are long however little they hold, so every member's window falls to its floor of 16 KiB and stays there. The same member makes commits slow.
+The rate is then 16 KiB for each commit's time. A delivery takes about 130 bytes, and we reckon a member's commands at scale at 60 KB/s, so the floor binds from commits of about 0.3 s. That run recorded no windows, so this is inference.
+
+## Options
+
+`placement/src/sim/overload.rs`, with 10 s of warming and 10 s measured. Appliers need 1 ms for an entry, and one of them also waits before each batch, for a random time. Cells have entries a second, and the longest wait for the slowest applier in ms.
+
+| a commit takes, ms | the mean stall | before | an eighth | **a quarter** | a half |
+| --- | --- | --- | --- | --- | --- |
+| 1 | none | 962; 20 | 962; 20 | 962; 20 | 968; 23 |
+| 20 | none | 934; 29 | 934; 29 | 949; 29 | 994; 89 |
+| 80 | none | 915; 65 | 944; 68 | 985; 105 | 997; 386 |
+| 300 | none | 890; 174 | 965; 240 | 993; 386 | 998; 489 |
+| 40 | 10 | 171; 97 | 175; 97 | 290; 89 | 876; 192 |
+| 100 | 30 | 63; 176 | 68; 179 | 184; 227 | 740; 425 |
+| 300 | 10 | 152; 94 | 723; 201 | 849; 365 | 937; 595 |
+| 300 | 30 | **44**; 172 | 416; 299 | 615; 332 | 754; 524 |
+| 300 | 120 | **26**; 560 | 34; 746 | 82; 647 | 235; 811 |
+
+**The cost** is in the third and fourth rows: where appliers are truly full and commits are slow, a read waits up to twice as long. A half gains more, and costs six times. A commit takes about two batches when appliers bind, so at a half nothing holds the queue.
+**The gain is partial.** Stalls of over a quarter of a commit still hold the window near its floor.
+
+A floor that grows with the commit's time was rejected on paper. A queue lengthens commits, so on members too slow for that floor it would feed itself.
+
+## On real processes
+
+Twelve senders offer three members 1,200 notes a second, over 48 relays. The members are 160 ms apart, and one is stopped and continued at random, for 30 ms on average. Builds have no link-time optimisation,
+and shared six cores of a machine whose load average was 150 to 190. The runs were in turn, on one workload.
+
+| | before | a quarter | a half |
+| --- | --- | --- | --- |
+| read a second, from 8 to 24 s | 1,022; 1,142; 1,101 | 1,167; 1,203; 1,217 | 1,149; 1,141 |
+| the longest wait, s | 9.5; 4.3; 5.8 | 5.9; 3.4; 3.7 | 3.6; 3.3 |
+| the mean window, KB | 17; 17; 17 | 19; 51; 31 | 54; 56 |
+| % of samples in which commands waited for it | 48; 53; 55 | 49; 21; 30 | 18; 14 |
+
+So the floor did bind. The first run with a quarter had backlogs of 180 ms, three times the others', and its window hardly left the floor. The mission's own mail was too heavy for that machine.
+
+    workloads/variants.py fan-in W --seed 83002 --offices 13 --relays 48 --seconds 24 --mbit-s 4000 --bytes 4096 --rate 1200 --members 3 --zones 3 --zone-delay-ms 80 --no-faults
+
+## What was left alone
+
+- **Shards that move when a member drops out for a second.** By reading, only its own move, and probation starts at its second short stay. It was not measured.
+- **Turns by sender.** They put a backlog on the busiest senders, so the longest stall was 28 s where the median was 11. Oldest first would shorten that, and let one sender hold up the others.

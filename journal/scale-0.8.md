@@ -168,3 +168,101 @@ On the second run's layout, do [the two changes to windows](slow-commits.md) kee
 And as the load rises towards 50 million an hour, what gives way first?
 
 One machine holds neither load. The cluster is the second run's, so that only the code and the seed differ, and 368 cores were full in the first.
+
+### The third answer
+
+**No. It was worse than the second, and showed a bug.** It is one run of eddecf20 with thin LTO, on seed 84003, and took 142 core-hours. We took the machines as they came, and did not run it again on better ones.
+One member's lost 35 to 63% of its processors to its host throughout, and that member was one of the last three voters. So more than the code differs from the second run, and it shows neither a gain nor a loss from the changes.
+
+| measure | target | second run | third |
+| --- | --- | --- | --- |
+| cores for relays and offices | 368 | **512** | **512** |
+| breaches | 0 | 0 | 0 |
+| unread of 3.3 million, 20 s after the last was due | 0 | 0 | **121,174**, all to or from headquarters. None had failed. |
+| longest stall, s: before the cut; after it | 10 | **13; 28** | **98; 268** among those that were read |
+| the same after the cut, between other offices | 10 | | **20** |
+| p99 over the floor in minutes 1 to 4 | 1.5 | **3.4, 2.7, 4.5, 3.7** | **55, 32, 8.3, 5.7** |
+| in minutes 5 to 7 | 1.5 | **10, 45, 5.5** | **391, 512, 533**, and infinite from then on |
+| p50, ms | | 225 | 324 |
+| p50 to `accepted` at headquarters, ms: all; before the cut | 45 | **104; 88** | **258; 181** |
+| a member's peak memory, MB | 512 | 434 | **533** |
+| % idle, and taken by the host: relays' machines | | 26, 16 | 16, 24 |
+| offices' | | 41, 11 | 29, 13 |
+
+The stalls before the cut were not traced. Four fifths of those over 10 s were mail to headquarters. Over half of those between other offices left one machine, which was 8% idle.
+
+#### In the dark, the window of work binds
+
+Headquarters read 78 MB/s of the 110 offered. These are the four members from 260 to 440 s, each of which would be offered 284 messages a second with even shards.
+
+| | the slow one | the other three |
+| --- | --- | --- |
+| read a second | 117 | 234 to 252 |
+| a client's commit, s | 0.81 | 0.23 to 0.29 |
+| % of samples in which the window of work was full | 90 | 92 to 94 |
+| % in which commands waited for the window on the log | 19 | 21 to 38 |
+| that window's mean, KB. Its floor is 16. | 67 | 26 to 48 |
+| the downlink's rate | as declared | as declared |
+
+So members with processors to spare were held by the least width of 64 MiB, which is half their memory for receiving. **[We had expected that only at commits of a second](slow-commits.md#the-roofline).**
+But work is held from its grant, and the shares then cross busy relays. At about 400 KB a message it stayed for 0.85 s, of which the commit was a third. More `memory_mb` alone would not help, since `least_work` is 64 MiB too.
+
+The slow member had passed on nearly all its shards before the cut. The cut spread them evenly again, and it left the view five times in the dark.
+
+#### One member ends with nearly all shards
+
+**From 545 s, five members each read about 15 messages a second, which is one shard's mail. The leader read 400, with its state machine 95% busy.** All six served, and the intake fell from 152 MB/s to about 50. That is why the backlog never drained.
+No metric gives the shards, so their count is inferred from those rates.
+
+A member is strained when its commands take 150 ms longer than lately, and then passes a shard a second to one that is not. After the return the others' commits were slower than the leader's, so we think that all passed theirs to it.
+A full state machine makes no commit slow, since the window of work keeps the queue at the senders. So the leader had no reason to pass any back, and only a change of view or of owners spreads them again. It breaks R22. The rule is older than this version.
+
+[A patch](patches/cap-on-shards.patch) lets no member take more than one and a half times its even part. In its unit test the only calm member of six ends with 16 shards, against 59.
+It came after the last full run of the tests, has run nowhere else, and is not applied. It only bounds the harm: a full window of work should count as strain too.
+
+#### A declared uplink still walks down
+
+That leader's uplink fell from its declared 208 MB/s to 5 within 20 s, at 450 s, and stayed under 10 to the end. A quarter of headquarters' unread mail was outgoing. The other five kept their rates.
+Its state machine grew busier at the same time, and we do not know which came first. In the rising load below, four members of six fell to 15 MB/s or less, two with a state machine that was then half idle.
+So [the rule for late relays](#late-relays-pass-for-losses) does not hold on real machines.
+
+#### The member that returns with its disk
+
+It replays the log. It was 73,000 entries behind, and that fell evenly by 4,000 a second, with its store's thread busy. It served after 19 s, and the empty member after 4 s.
+There is no fixed delay: on one machine, after a minute in which 4,200 messages passed, it served in 0.8 s, before the empty one.
+
+Nothing was changed. A snapshot carries a day of history, so it won here only because the store was eight minutes old.
+
+#### Bare acknowledgements
+
+Nothing new was tried. A field office's link carries under one frame a second each way, and TCP holds an acknowledgement for 40 to 200 ms, so few could be merged. [`TCP_QUICKACK` gained nothing](cpu.md#what-was-tried) before.
+
+### Towards 50 million an hour
+
+**Headquarters gives way first, at about 24 million an hour, and the relays' machines fill at the same time.** It is one run of the same build on the same cluster, with the slow member's machine replaced, and took 68 core-hours.
+The load rose evenly from nothing for 240 s, with no outage, on seed 85004. There was no breach. Of 1,664,316 messages, 75,807 were unread at the end, all to or from headquarters.
+
+| offered, million an hour, over 20 s | 6 | 10 | 15 | 19 | 23 | 27 | 31 | 35 | 40 | 48 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| read | 6 | 10 | 14 | 19 | 22 | 26 | 29 | 31 | 34 | 35 |
+| p99 over the floor | 1.7 | 2.2 | 2.7 | 4.1 | 6.8 | 15 | 208 | unread | | |
+| the longest stall, s | 1.3 | 1.7 | 2.1 | 3.9 | 6.5 | 114 | unread | | | |
+| into headquarters, MB/s: offered | 35 | 56 | 79 | 99 | 122 | 146 | 168 | 191 | 213 | 261 |
+| read | 34 | 56 | 77 | 99 | 117 | 133 | 133 | 126 | 107 | 105 |
+| p50 between other offices, ms | 163 | 177 | 202 | 245 | 306 | 523 | 721 | 1,557 | 2,218 | 4,229 |
+| % of relays' machines with under 10% idle | 0 | 2 | 8 | 23 | 38 | 68 | 76 | 80 | 87 | 91 |
+
+- **At headquarters it is the window of work again,** with uneven shards. Three members had full windows and read 230 to 360 a second each, while three read 50 to 200 with room to spare. Commits took 0.11 to 0.24 s, and the machines were a third idle.
+  In deep overload it read 79% of its best, where R22 asks for 90.
+- **Between other offices it is the machines.** Their hosts took up to 30% of the relays' processors. All that mail was read, with stalls of up to 77 s.
+- No load met 1.5 times the floor. In a run this short, much of the mail is a pair's first.
+
+```sh
+workloads/variants.py ramp W --seed 85004 --load 25 --links 25 --members 6 --zones 3 --zone-delay-ms 10 --seconds 240
+```
+
+### What to do next
+
+1. Bound the shards that one member takes, and count a full window of work as strain.
+2. Let the window of work allow for the time that a grant takes to be used, within memory.
+3. Find why a declared uplink falls, with the new metrics, on real processes behind late relays.

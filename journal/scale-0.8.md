@@ -164,7 +164,7 @@ The second row only explains the first, and is no result. It leaves out the 39% 
 
 ## A third question for more machines
 
-On the second run's layout, do [the two changes to windows](slow-commits.md) keep headquarters' intake up while a survivor is slow? If it still falls, which of its rates and windows binds? Metrics now give them.
+On the second run's layout, do the changes to [the window of work](slow-commits.md) and to [that on the log](stalled-members.md) keep headquarters' intake up while a survivor is slow? If it still falls, which of its rates and windows binds? Metrics now give them.
 And as the load rises towards 50 million an hour, what gives way first?
 
 One machine holds neither load. The cluster is the second run's, so that only the code and the seed differ, and 368 cores were full in the first.
@@ -223,7 +223,7 @@ It came after the last full run of the tests, has run nowhere else, and is not a
 #### A declared uplink still walks down
 
 That leader's uplink fell from its declared 208 MB/s to 5 within 20 s, at 450 s, and stayed under 10 to the end. A quarter of headquarters' unread mail was outgoing. The other five kept their rates.
-Its state machine grew busier at the same time, and we do not know which came first. In the rising load below, four members of six fell to 15 MB/s or less, two with a state machine that was then half idle.
+Its state machine grew busier at the same time, and we do not know which came first. In the rising load below, four members of six fell to 15 MB/s or less, two with a state machine that was then idle for a third to a half of the time.
 So [the rule for late relays](#late-relays-pass-for-losses) does not hold on real machines.
 
 #### The member that returns with its disk

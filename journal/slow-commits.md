@@ -1,6 +1,6 @@
 # Slow commits and the window of work
 
-**Decision.** Late pongs narrow only the part of [the window](window-of-work.md) that still needs the processor. With commits of a second, a simulated member then reads 26 MB/s of 27, where it fell to 4 or 5. It has not run on real processes.
+**Decision.** Late pongs narrow only the part of [the window](window-of-work.md) that still needs the processor. With commits of a second, a simulated member then reads 26 MB/s of 27, where it fell to 4 or 5. [At scale](scale-0.8.md#in-the-dark-the-window-of-work-binds) the window did not collapse, but bound at much quicker commits than this page expects.
 
 A second change, the *smaller charge*, counted a delivery that waits for its commit as one frame with its body. It is commit 31932d18, and was taken out again: it gains 1 to 3 MB/s more, but [doubles urgent mail's wait](#what-it-costs) before a slow store, and triples the memory in use there.
 

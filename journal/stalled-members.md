@@ -4,7 +4,7 @@
 
 ## The problem
 
-[At scale](scale-0.8.md#a-second-question-for-more-machines), one survivor lost half its processors to its host, and headquarters' intake halved. [The window of work](slow-commits.md) binds only at commits of a second, and these took about a third of that.
+[At scale](scale-0.8.md#a-second-question-for-more-machines), one survivor lost half its processors to its host, and headquarters' intake halved. [The window of work](slow-commits.md) seemed to bind only at commits of a second, and these took about a third of that.
 But a member has a second window, which that simulator lacks. It narrows while any member's last batch took over 8 ms, since a shorter queue makes shorter batches.
 
 **That is false for a member whose processor is taken away.** Its batches are long however little they hold, so every member's window falls to its floor of 16 KiB and stays there. The same member makes commits slow.
@@ -47,7 +47,12 @@ So the floor did bind. The first run with a quarter had backlogs of 180 ms, thre
 
     workloads/variants.py fan-in W --seed 83002 --offices 13 --relays 48 --seconds 24 --mbit-s 4000 --bytes 4096 --rate 1200 --members 3 --zones 3 --zone-delay-ms 80 --no-faults
 
+## At scale
+
+[The third run](scale-0.8.md#in-the-dark-the-window-of-work-binds) had a slow survivor throughout. This window stayed above its floor, and commands waited for it in a fifth to two fifths of the samples. **But intake still fell by three tenths, since the window of work was full.**
+So our guess that this window bound first is unproved, and no gain at scale is shown. Before the cut, with commits of about 0.15 s and backlogs of 30 ms, it still lay near its floor.
+
 ## What was left alone
 
-- **Shards that move when a member drops out for a second.** By reading, only its own move, and probation starts at its second short stay. It was not measured.
+- **Shards that move when a member drops out for a second.** We saw no cheap gain by reading, and missed [the shards that strained members pass on](scale-0.8.md#one-member-ends-with-nearly-all-shards).
 - **Turns by sender.** They put a backlog on the busiest senders, so the longest stall was 28 s where the median was 11. Oldest first would shorten that, and let one sender hold up the others.

@@ -70,8 +70,10 @@ impl Strain {
         self.own_looks = if strained.get(&me) == Some(&true) { self.own_looks + 1 } else { 0 };
         (self.own_looks >= STRAINED_LOOKS).then_some(())?;
         self.own_looks = 0;
-        let takers = shard_map.owners().into_iter().filter(|id| self.calm_looks.get(id) >= Some(&CALM_LOOKS));
-        takers.min_by_key(|id| shard_map.owned_by(*id).shards().count_ones())
+        let (owners, load) = (shard_map.owners(), |id: &MemberId| shard_map.owned_by(*id).shards().count_ones());
+        // Shards do not come back, and a member whose processor is full need not look strained.
+        let most = u64::BITS * 3 / 2 / owners.len().max(1) as u32;
+        owners.into_iter().filter(|id| self.calm_looks.get(id) >= Some(&CALM_LOOKS) && load(id) < most).min_by_key(load)
     }
 }
 
@@ -92,6 +94,22 @@ mod tests {
                 .for_each(|to| shard_map.on_readiness(0, Readiness::Strained(to)));
         }
         [0, 1, 2].map(|member| shard_map.owned_by(member).shards().count_ones())
+    }
+
+    #[test]
+    fn the_only_calm_member_takes_no_more_than_half_again_its_even_part() {
+        let (mut shard_map, mut strains) = (ShardMap::default(), [(); 6].map(|()| Strain::default()));
+        shard_map.on_view(&[0, 1, 2, 3, 4, 5].map(|member| (member, 1)));
+        (1..6).for_each(|member| shard_map.on_readiness(member, true));
+        let strained = (0..6).map(|member| (member, member != 0)).collect();
+        for _ in 0..60 {
+            for (member, strain) in (0..).zip(&mut strains) {
+                if let Some(taker) = strain.look(member, &strained, &shard_map) {
+                    shard_map.on_readiness(member, Readiness::Strained(taker));
+                }
+            }
+        }
+        assert_eq!(shard_map.owned_by(0).shards().count_ones(), 16);
     }
 
     #[test]

@@ -63,14 +63,16 @@ def test():
         if delay_s is not None:
             member.json("POST", f"/v1/inbox/release?claim={grant[0]['claim']}&delay_s={delay_s}", {"ids": [id]})
 
-    for name in ("early", "late"):
-        join(hub.scoped(name, "--can", "read"), "revoked", 3600)
-    join(hub, "revoked", 3600)
+    names = {hub.scoped(name, "--can", "read"): name for name in ("early", "late", "last")}
+    for worker in names:
+        join(worker, "revoked", 3600)
     must("token", "revoke", "--dir", net.members[2].dir, "early")
     field.send(hub, b"note", "&channel=revoked")
-    if sorted(next_answer()[1] for _ in range(2)) != [200, 401]:
+    # Claims that come while the member is held up can change places.
+    answered = {status: names.get(worker) for worker, status, _ in (next_answer(), next_answer())}
+    if answered.keys() != {200, 401} or answered[401] != "early":
         return "a revoked token's claim got the mail, or kept it from the next"
-    must("token", "revoke", "--dir", net.members[2].dir, "late")
+    must("token", "revoke", "--dir", net.members[2].dir, answered[200])
     if not next_grant()[1]:
         return "a worker slept on after the holder's token was revoked"
     net.down()

@@ -5,6 +5,7 @@ go to the one that was meant. Control: no rename.
 import signal
 from pathlib import Path
 
+from rig.halfway import hold_after
 from rig.mail import rename
 from rig.network import Network
 from rig.office import MIB
@@ -28,10 +29,12 @@ def test():
         """It has read the whole file once before it hands any over."""
         return int(Path(f"/proc/{send.pid}/io").read_text().split()[1]) - SIZE
 
-    send = spawn(sender.command("send", "--to", meant, path))
+    held, end_hold = hold_after(SIZE // MIB + 80)
+    send = spawn(sender.command("send", "--to", meant, path), env=held)
     until(lambda: bytes_read() > 16 * MIB, 120, "it does not begin", 0.001)
     send.send_signal(signal.SIGSTOP)
     need(bytes_read() < SIZE, "it was handed over too soon")
+    end_hold()
     if not CONTROL:
         rename(net, sender, meant.name, "Goma South")
         rename(net, sender, other.name, meant.name)

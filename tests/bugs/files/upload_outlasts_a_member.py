@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 
 from rig.files import has_whole, outbox_mib
+from rig.halfway import hold_after
 from rig.network import Network
 from rig.office import MIB
 from rig.program import spawn
@@ -22,7 +23,8 @@ def test():
     (a, b), path = net.offices, net.home / "file"
     for victim in net.members:
         path.write_bytes(os.urandom(64 * MIB))
-        send = spawn(a.command("send", "--to", b.name, "--wait", path), stdout=subprocess.PIPE, text=True)
+        held, end_hold = hold_after(64 + 44)
+        send = spawn(a.command("send", "--to", b.name, "--wait", path), stdout=subprocess.PIPE, text=True, env=held)
 
         def mib_read(send=send):
             """It has read the whole file once before it hands any over."""
@@ -31,6 +33,7 @@ def test():
         until(lambda: mib_read() > 24, 60, "it does not begin", 0.001)
         send.send_signal(signal.SIGSTOP)
         need(mib_read() < 64, "it was handed over too soon")
+        end_hold()
         if not CONTROL:
             victim.kill()
         send.send_signal(signal.SIGCONT)

@@ -67,10 +67,16 @@ def crowd(net):
         return "settled applications stay"
 
 
+def has_socket(process):
+    # It may close a file between the listing and the look.
+    with suppress(FileNotFoundError):
+        return any("socket" in str(it.resolve()) for it in Path(f"/proc/{process.pid}/fd").iterdir())
+
+
 def hang(net):
     net.processes["reception"].send_signal(signal.SIGSTOP)
     stuck = spawn([PROGRAM, "delegate", "invite", "--dir", "delegate", "Kindu"])
-    until(lambda: any("socket" in str(it.resolve()) for it in Path(f"/proc/{stuck.pid}/fd").iterdir()), 30, "no call")
+    until(lambda: has_socket(stuck), 30, "no call")
     net.delegate("revoke", "Goma", must=False)
     if stuck.poll() is not None or not net.office_in("delegate", "Goma")["revoked"]:
         return "a revocation waits for the reception"

@@ -5,6 +5,7 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+from rig.disks import fit_switches, switch
 from rig.mail import draft, items, send_draft
 from rig.network import Network
 from rig.office import MIB
@@ -15,13 +16,19 @@ def test():
     net = Network(2, 48)
     net.ready()
     a, b = net.offices
+    fit_switches(a)
+    a.restart()
+    a.ready()
     files = [os.urandom(5 * MIB) for _ in range(12)]
     id = draft(a, [b], "Go by the maps.", files)
+    # Or all the parts are accepted within a quarter of a second.
+    switch(a, "slow_sync", not CONTROL)
     sending = ThreadPoolExecutor().submit(send_draft, a, id)
     if not CONTROL:
         until(lambda: a.get("/v1/messages").get("messages"), 60, "no part was accepted", 0.001)
         a.kill()
         need(sending.result()[0] == 0, "the kill came too late")
+        switch(a, "slow_sync", False)
         a.start()
         accepted = len(a.get("/v1/messages")["messages"])
         until(lambda: len(b.inbox()) == accepted, 120, "the first parts did not arrive")

@@ -9,6 +9,7 @@ import os
 import signal
 from pathlib import Path
 
+from rig.halfway import hold_after
 from rig.mail import deliver
 from rig.network import Network
 from rig.office import MIB
@@ -25,13 +26,15 @@ def test():
     os.chdir(net.home)
     id = deliver(sender, first, body := os.urandom(9 * MIB))
 
-    def work(name, member):
+    def work(name, member, env=None):
         with open(f"{name}.err", "w") as log:
-            return spawn(member.command("recv", "--follow", "--exec", f"N={name}; {COMMAND}"), stderr=log)
+            return spawn(member.command("recv", "--follow", "--exec", f"N={name}; {COMMAND}"), stderr=log, env=env)
 
-    recv = work("first", first)
+    held, end_hold = hold_after(4)
+    recv = work("first", first, held)
     until(lambda: family(recv.pid)[1:], 60, "the first claims nothing", 0.001)
     recv.send_signal(signal.SIGSTOP)
+    end_hold()
     work("second", second)
     until(Path("second.saved").exists, 90, "the second command is not run")
     need(not Path("first.began").exists(), "it was paused too late")

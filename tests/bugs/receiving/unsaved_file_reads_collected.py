@@ -5,6 +5,7 @@
 import os
 import signal
 
+from rig.halfway import hold_after
 from rig.mail import deliver
 from rig.network import Network
 from rig.office import MIB
@@ -18,10 +19,12 @@ def test():
     net.ready()
     id = deliver(a, b, os.urandom(25 * MIB))
     if not CONTROL:
-        recv = spawn(b.command("recv", "--out", out))
+        held, end_hold = hold_after(12)
+        recv = spawn(b.command("recv", "--out", out), env=held)
         until(lambda: list(out.glob(".splitmesh-*/.splitmesh-*")), 60, "`recv` writes nothing", 0.001)
         b.signal(signal.SIGSTOP)
         recv.terminate()
+        end_hold()
         recv.wait()
         b.signal(signal.SIGCONT)
         need(not list(out.glob("[!.]*")), "`recv` was stopped too late")

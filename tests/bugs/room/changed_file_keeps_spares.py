@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 
 from rig.files import has_whole, outbox_mib
+from rig.halfway import hold_after
 from rig.network import Network
 from rig.office import MIB
 from rig.program import spawn
@@ -22,7 +23,8 @@ def test():
     a.restart("outbox_mb_per_recipient = 100")
     b.greet(a)
     path.write_bytes(os.urandom(80 * MIB))
-    send = spawn(a.command("send", "--to", b.name, path), stdout=subprocess.DEVNULL)
+    held, end_hold = hold_after(80 + 56)
+    send = spawn(a.command("send", "--to", b.name, path), stdout=subprocess.DEVNULL, env=held)
 
     def mib_read():
         """It has read the whole file once before it hands any over."""
@@ -31,6 +33,7 @@ def test():
     until(lambda: mib_read() > 32, 60, "it does not begin", 0.001)
     send.send_signal(signal.SIGSTOP)
     need(mib_read() < 80, "it was handed over too soon")
+    end_hold()
     if not CONTROL:
         with path.open("ab") as file:
             file.write(b"one more line\n")

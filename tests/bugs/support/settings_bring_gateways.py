@@ -35,6 +35,8 @@ def test():
     said += net.cli("status", "--dir", "Goma", show=True).out + net.cli("doctor", "--dir", "Goma").out
 
     sign('proxy = "none"', "field.toml", "--all")
+    # Headquarters starts again with those, which would cut off the next command.
+    until(lambda: "proxy" in [it["key"] for it in own_word(hq).get("values", [])], 200, "HQ does not take them", 0.2)
     sign("", "--remove", "--group", "east")
     until(
         lambda: own_word(goma).get("state") == "refused", 200, "the office does not refuse to leave its gateways", 0.2

@@ -36,3 +36,18 @@ Scripts that must fail and take up to 50 s were given one try, where CI gives th
 
 Four different failures, each seen once, suggest more that were not seen. At this load the rate was about one in 1,250 runs. CI's load is lower, and its rate was not measured.
 About 30 scripts still need to win a race for their set-up, such as pausing a transfer halfway. None lost it here.
+
+## Races that were forced outside the members' folders
+
+345 scripts were read for what a pause of two seconds would do. None of these races had been seen to fail by itself.
+
+| scripts | race | how it was forced | cure |
+| --- | --- | --- | --- |
+| Six that catch `recv` or `send` halfway | The transfer ends first. Two of them had only 0.1 s, and a third 0.7 s. | A pause of 2 s in the script failed all six. | `rig/halfway.py` holds the command past the point at which it is to be caught. |
+| `kill_between_a_letters_parts` | All 13 parts are accepted within 0.27 s. | The same | The office's syncs are slow until the kill. That widens the window, and does not close the race. |
+| `settings_bring_gateways` | Settings for all restart headquarters 2 to 3 s later, which cuts off the next command. | Running that command late failed 3 runs of 3. | It waits until headquarters runs them. |
+| `waiters_outlast_their_rivals` | Two claims that come while their member is held up can change places. | A pause of the member failed 2 runs of 3. | It revokes whichever got the mail. |
+| `reception_is_not_trusted` | A file closes between the listing of `/proc` and the look at it. | Not forced, in 1,500 tries. It is plain from Python's source. | It looks again. |
+
+Two are left. `repeated_claim_counts_once` fails if its member is paused for the 2 s that it has to grant a claim. Waiting for the answer was tried and taken out, since after such a pause the answer is no grant.
+Two scripts of twins give a message 0.5 s to pass their proxy, which was not forced.

@@ -20,7 +20,8 @@ def test():
     b.greet(a)
     c.greet(a)
     b.signal(signal.SIGSTOP)
-    ids = [a.send(b, os.urandom(100), f"&channel=c{n}") for n in range(3)]
+    # In one commit, since nothing more is keyed once the recipient is found silent.
+    ids = a.batch(b, [({"Channel": f"c{n}"}, os.urandom(100)) for n in range(3)])
     until(lambda: all(a.message(id)["exposure"] for id in ids), 30, "not all is keyed")
     time.sleep(1)
     b.kill()

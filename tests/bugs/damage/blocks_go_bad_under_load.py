@@ -2,6 +2,7 @@
 arrive once and in order, with no restart. --control: no block goes bad.
 """
 
+import contextlib
 import os
 import random
 import signal
@@ -15,11 +16,15 @@ from rig.network import Network
 from rig.verdict import CONTROL, need, run, say, until
 
 
+def is_paused(office):
+    with contextlib.suppress(OSError):  # A thread has just ended.
+        return all("State:\tT" in it.read_text() for it in Path(f"/proc/{office.pid}/task").glob("*/status"))
+
+
 def swap(office, name, at, content, only_if=None):
     """Gives what the block had. The office is paused, so that none of its own writes is undone."""
     office.signal(signal.SIGSTOP)
-    threads = Path(f"/proc/{office.pid}/task")
-    until(lambda: all("State:\tT" in it.read_text() for it in threads.glob("*/status")), 30, "no pause", 0.001)
+    until(lambda: is_paused(office), 30, "no pause", 0.001)
     with open(office.data / name, "r+b") as file:
         found = os.pread(file.fileno(), PAGE, at)
         if len(found) == PAGE and only_if in (None, found) and not CONTROL:

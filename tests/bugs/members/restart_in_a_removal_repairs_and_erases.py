@@ -8,14 +8,13 @@ started meanwhile. It must copy the second's database before that goes, and then
 --control: the page is lost too, but nobody is killed.
 """
 
-import contextlib
 import os
-import sqlite3
 import sys
 
-from rig.disks import PAGE, copy_folder, logged_pages, zero_database
+from rig.disks import PAGE, logged_pages, zero_database
 from rig.group import Group
 from rig.holdings import Holdings
+from rig.keeping import query
 from rig.program import spawn
 from rig.replicas import seat
 from rig.verdict import CONTROL, need, run, until, within
@@ -24,8 +23,7 @@ TABLE = "history" if "--history" in sys.argv else "ledgers"
 
 
 def lose_page(member):
-    with contextlib.closing(sqlite3.connect(copy_folder(member.data, f"{member.dir}.copy") + "/store.db")) as db:
-        (page,) = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [TABLE]).fetchone()
+    ((page,),) = query(member, f"SELECT rootpage FROM sqlite_master WHERE name = '{TABLE}'")
 
     def has_rows_in_the_file_only():
         member.scoped(f"t{os.urandom(4).hex()}", "--can", "read")  # Commits make the database's log begin anew.

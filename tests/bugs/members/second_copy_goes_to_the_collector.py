@@ -4,6 +4,7 @@ unless the first copy is in that zone already, and in both zones always.
 
 import os
 
+from rig.disks import PAGE
 from rig.group import Group
 from rig.office import MIB
 from rig.verdict import need, run, say, until
@@ -19,8 +20,9 @@ def test():
     hub.greet(field)
 
     def stored():
-        """How many of the bodies each member has room taken for."""
-        return [(it.data / "bodies").stat().st_blocks * 512 / BYTES for it in net.members]
+        """How each member's blocks begin. Its file need not grow: a late copy is erased, and its room used again."""
+        files = ((it.data / "bodies").read_bytes() for it in net.members)
+        return [{file[at : at + 16] for at in range(0, len(file), PAGE)} - {bytes(16)} for file in files]
 
     def deliver(bodies):
         ids = field.batch(hub, [({}, body) for body in bodies])
@@ -31,7 +33,7 @@ def test():
         need(member.collect(*deliver([b"note"])) == 204, "collecting did not give 204")
         before = stored()
         deliver([os.urandom(BYTES) for _ in range(COUNT)])
-        return [after - before for before, after in zip(before, stored(), strict=True)]
+        return [len(after - before) * PAGE / BYTES for before, after in zip(before, stored(), strict=True)]
 
     holders = set()
     # A collector that answers late is passed over, so each has more than one turn.

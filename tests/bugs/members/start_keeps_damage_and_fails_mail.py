@@ -13,10 +13,10 @@ restarted, and one bit of its `store.db` has flipped: in the number of a row of 
 import struct
 import sys
 import time
-from signal import SIGSTOP
 
 from rig.disks import flip, root_page, zero_database
 from rig.group import Group
+from rig.holdings import split_for_a_paused_office
 from rig.office import digest
 from rig.replicas import flip_row, owner_of
 from rig.verdict import CONTROL, need, run, say, until, within
@@ -48,12 +48,7 @@ def test():
     net.healthy()
     await_spread(net)
     field.greet(hub)
-    field.signal(SIGSTOP)
-    sent = {}
-    for body in (b"note %d" % number for number in range(5)):
-        id = hub.insist(field, body)
-        sent[id] = digest(body)
-        until(lambda id=id: hub.message(id).get("exposure"), 30, "a note is not split into shares")
+    sent = {id: digest(body) for id, body in split_for_a_paused_office(hub, field, is_earlier_release=False).items()}
     field.kill()
     owner = until(lambda: owner_of(net, field), 60, "the conversations are not spread")
     owner.stop()

@@ -10,10 +10,10 @@ It is tried from the same folders with the bit at each member in turn.
 
 import shutil
 import time
-from signal import SIGSTOP
 
 from rig.disks import copy_folder
 from rig.group import Group
+from rig.holdings import split_for_a_paused_office
 from rig.office import digest
 from rig.program import PROGRAM, release
 from rig.replicas import flip_row
@@ -27,9 +27,8 @@ def test():
     until(lambda: all(it.get("/v1/status")["group"]["failures_to_spare"] for it in net.members), 90, "none can fail")
     await_spread(net)
     field.greet(hub)
-    field.signal(SIGSTOP)
-    sent = {hub.insist(field, body): digest(body) for body in (b"note %d" % number for number in range(5))}
-    until(lambda: all(hub.message(id).get("exposure") for id in sent), 30, "the notes are not split")
+    notes = until(lambda: split_for_a_paused_office(hub, field, is_earlier_release=True), 120, "nothing is split")
+    sent = {id: digest(body) for id, body in notes.items()}
     field.kill()
     for member in net.members:
         time.sleep(0.7)

@@ -51,3 +51,19 @@ About 30 scripts still need to win a race for their set-up, such as pausing a tr
 
 Two are left. `repeated_claim_counts_once` fails if its member is paused for the 2 s that it has to grant a claim. Waiting for the answer was tried and taken out, since after such a pause the answer is no grant.
 Two scripts of twins give a message 0.5 s to pass their proxy, which was not forced.
+
+## A second reading: members, power, damage and upgrades
+
+All 295 scripts of these folders were read for what a short delay would do. Each suspicion was then forced with a pause.
+
+| scripts | cause | how that is known | cure |
+| --- | --- | --- | --- |
+| `second_copy_goes_to_the_collector` | It counted copies by the growth of `bodies`. A holder that is 0.1 s late is passed over, its copy is erased, and the next one takes that room. | With a member paused for 0.7 s in its turns, it said that a zone lacks copies. Late holders also showed in runs with no pause. | It counts new blocks. It still fails with wrong zones, and with a wrong collector. |
+| `start_keeps_damage_and_fails_mail`, `upgrade_fails_mail_for_one_members_ledger`, `bad_ledger_page_fails_mail` | They sent single notes to a paused office. It is found silent in about a second, and no later note is split. | With 0.7 s between sends, all three failed. | One batch |
+| `restart_in_a_removal_repairs_and_erases`, and two that use `flip_page` | They copied a running member's whole folder, from which it erases files of its log. | A file went just when the first would copy. No failure was forced. | They copy only the database. |
+| `blocks_go_bad_under_load` | It read each thread's state, and a thread can end meanwhile. | Three ended in one run. No failure was forced. | It looks again. |
+
+About 110 runs of short scripts then had a random office paused for 0.1 to 0.4 s, about twice a second. None failed.
+A checkpoint seemed the likeliest cause in the scripts on power cuts, but forced waits of 2 and 6 s did not trouble `undone_commit_was_confirmed`.
+
+Two chances are left. `overload_shows_only_what_is_confirmed` would take a short answer for a stale one, if both holders of a body failed to answer. `second_copy_goes_to_the_collector` fails if one collector is late in all four of its turns.

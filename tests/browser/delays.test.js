@@ -22,12 +22,16 @@ test("an open draft hears that another tab has dropped its file", async () => {
   await first.write({ subject: "Shared" });
   await first.attach(film());
   await until(async () => (await items(owner))[0]?.files[0]?.whole);
+  await first.sees("Draft saved");
+  // Refreshes that the opening of the form began can overlap, and would pass for one that has ended.
+  await first.refreshed();
   await second.folder("drafts");
   await second.rows.getByRole("link").click();
   await second.press("Leave out film.mp4");
   await until(async () => (await items(owner))[0]?.files.length === 0);
-  await first.sees("Another tab has changed");
+  await first.refreshed();
   assert.ok(!/film\.mp4.*Draft saved/s.test(await first.page.locator("#compose").innerText()), "it shows it as saved");
+  await first.sees("Another tab has changed");
 });
 
 test("a link that met an outage does not open later in another's tab", async () => {
@@ -99,9 +103,12 @@ test("an open reply shows its office's new name", async () => {
   await tab.read("Question");
   await tab.press("Reply");
   await tab.sees("Draft saved");
+  await tab.refreshed();
   const delegate = join(network.dir, "keys/delegate");
   execFileSync(binary, ["delegate", "rename", "--dir", delegate, "office-3", "Goma", "--office", sender().dir]);
-  await tab.sees("Goma", tab.page.locator("#chosen"));
+  await until(async () => (await items(sender())).some(({ offices }) => offices.includes("Goma")));
+  await tab.refreshed();
+  assert.ok((await tab.page.locator("#chosen").innerText()).includes("Goma"), "it shows the old one");
 });
 
 test("a search's results are not shown while it is typed, only to vanish when it begins", async () => {

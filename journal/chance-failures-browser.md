@@ -52,3 +52,13 @@ After the fixes, all tests passed twice in Firefox and once in Chromium with no 
 
 Nothing failed, and nothing was changed. The bound nearest to its measure is the 60 s for a wait with nothing in its way. The longest
 of a run lay between 2 and 34 s in 49 runs. It rose with the machine's load, which was 100 to 500 on 32 cores.
+
+## A second reading
+
+A reviewer (a model) who wrote none of these changes read them all, and cut guards out of the page in Chromium.
+
+- **Two tests had become looser.** An open draft had one refresh to hear of a dropped file or a new name, and then had a minute. A page that looks at every 14th refresh passed both.
+  They have one refresh again, after waits for the office and for earlier refreshes. That page fails both, and the real one passed them three times in each browser.
+- **The tests of a locked page, a sign-out and another program on the port are as strict.** All five fail without their guards. So do four of the five reloads in `interruptions`, when nothing is stored. The fifth did not run, as an earlier failure had left its office down.
+- **Three things are looser, and were left.** The 512 proofs have 300 s, which still catches a hang. No test reloads during an encryption. No test lets a banner move a pressed control.
+  Users can meet the last two. They lose their last change if the office is also out of reach, or must click again.

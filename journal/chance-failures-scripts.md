@@ -67,3 +67,16 @@ About 110 runs of short scripts then had a random office paused for 0.1 to 0.4 s
 A checkpoint seemed the likeliest cause in the scripts on power cuts, but forced waits of 2 and 6 s did not trouble `undone_commit_was_confirmed`.
 
 Two chances are left. `overload_shows_only_what_is_confirmed` would take a short answer for a stale one, if both holders of a body failed to answer. `second_copy_goes_to_the_collector` fails if one collector is late in all four of its turns.
+
+## A second reading
+
+A reviewer (a model) who wrote none of these changes read them. No verdict is weaker, and no race hid a loss.
+
+| script | with its bug put back |
+| --- | --- |
+| `failed_count_then_kill` | It fails 3 runs of 3 when the undo ignores the parity. |
+| `stale_member_is_copied_in_an_outage` | It loses 600 of 600 on 0.7. **But it passes on today's program without [the two lines that it was written for](one-log.md),** in 2 runs of 2. So did its older form, in the 2 runs of 4 whose set-up held. |
+| The others | Not tried. Their set-ups changed, and their verdicts did not. |
+
+So that script no longer guards those lines. In one run's log, the members took no snapshot until their reads worked again. Which later change did that was not traced.
+`waiters_outlast_their_rivals` no longer needs its last two claims to be served in order. The guides promise no such order.

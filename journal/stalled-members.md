@@ -52,6 +52,30 @@ So the floor did bind. The first run with a quarter had backlogs of 180 ms, thre
 [The third run](scale-0.8.md#in-the-dark-the-window-of-work-binds) had a slow survivor throughout. This window stayed above its floor, and commands waited for it in a fifth to two fifths of the samples. **But intake still fell by three tenths, since the window of work was full.**
 So our guess that this window bound first is unproved, and no gain at scale is shown. Before the cut, with commits of about 0.15 s and backlogs of 30 ms, it still lay near its floor.
 
+## A second reading
+
+A reviewer (a model) flooded three members with notes of 100 bytes for 20 s, and kept one stopped for half of the time. All ran on three cores of a busy machine, once each.
+
+| stops of | 30 ms: before | now | 30 ms, and syncs of 60 ms: before | now | 1 s: now |
+| --- | --- | --- | --- | --- | --- |
+| read a second | 2,202 | 2,831 | 2,354 | 2,047 | 1,994 |
+| the longest read with its collect, s | 1.0 | 0.6 | 0.8 | 0.7 | 0.7, and 1.1 for a claim |
+| the widest window, KB | | 33 | | 43 | 33 |
+
+Every note was read once, and no member passed 85 MB. Only the member that stopped for seconds refused requests, with 503. `/metrics` always answered, also at a member that was left alone, and passed `promtool`.
+
+**The rule can feed itself, in the model.** The time that an entry took includes its queue in the log. So where the log's own rate binds, a wider window raises the bar for narrowing it. These runs had 20 s of warming, and a limit on that rate which the committed model lacks.
+
+| entries a second; the wait | before | now |
+| --- | --- | --- |
+| The log commits 200 a second, in 100 ms, and one member stalls for 30 ms. The wait is for a commit. | 60; 0.09 s | 200; **3.9 s**, with a window of 2 MiB |
+| The same in 20 ms, with no stalls | 200; 3.8 s | 200; 3.8 s |
+| Commits take 300 ms, and one member needs 10 ms for an entry. The wait is a read's there. | 57; 0.03 s | 101; **0.45 s** |
+| Commits take 1 s, and it needs 3 ms | 274; 0.5 s | 255; **2.2 s** |
+
+So nothing but 2 MiB bounded such a queue before either, and a stalling member hid that. Sends, claims and collects would wait in it. With one slow member a read's wait grows by more than the twice given above.
+The model's writers never run out of commands, where real ones are also held by the window of work. No real run showed it. Comparing with the quickest recent entry's time might end the feedback, and was not tried.
+
 ## What was left alone
 
 - **Shards that move when a member drops out for a second.** We saw no cheap gain by reading, and missed [the shards that strained members pass on](scale-0.8.md#one-member-ends-with-nearly-all-shards).

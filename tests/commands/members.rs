@@ -36,8 +36,8 @@ impl Group {
     }
 
     fn leader(&self) -> usize {
-        let listed = list(&self.members[0]);
-        listed["members"].as_array().unwrap().iter().position(|member| member["role"] == "leader").unwrap()
+        let leads = |member: &Value| member["role"] == "leader";
+        eventually("a member leads", || list(&self.members[0])["members"].as_array()?.iter().position(leads))
     }
 
     fn stop(&mut self, place: usize, with: Signal) {
@@ -219,17 +219,21 @@ fn keys_cursors_and_claims_hold_across_members_and_the_leaders_death() {
     let mut group = Group::up();
     let (members, field) = (group.members.clone(), group.field.clone());
     let sent = send(&members[..1], &field, 0);
+    let post = |member: &Office, path: &str, key: &str, body: &[u8]| {
+        insist(std::slice::from_ref(member), "POST", path, &[("Idempotency-Key", key)], body)
+    };
     for member in &members {
         assert_eq!(member.wait_for_state(&sent, "delivered")["to"], field.name);
-        let conflict = member.http("POST", "/v1/messages?to=office-2", &[("Idempotency-Key", "0")], b"other bytes");
-        assert_eq!(conflict.status, 409);
+        assert_eq!(post(member, "/v1/messages?to=office-2", "0", b"other bytes").status, 409);
     }
     let received: Vec<_> = (0..6).map(|number| send(std::slice::from_ref(&field), &members[0], number)).collect();
     assert_inbox(&members[1..2], &received);
-    let claim =
-        |member: &Office| member.http("POST", "/v1/inbox/claim", &[], b"").json()["messages"].as_array().unwrap().len();
-    assert!(claim(&members[2]) > 0);
-    assert_eq!([claim(&members[0]), claim(&members[1])], [0, 0]);
+    let claim = |place: usize| {
+        let claimed = post(&members[place], "/v1/inbox/claim", &format!("claim-{place}"), b"").json();
+        claimed["messages"].as_array().unwrap().len()
+    };
+    assert!(claim(2) > 0);
+    assert_eq!([claim(0), claim(1)], [0, 0]);
 
     let (leader, mut after) = (group.leader(), String::new());
     for (turn, id) in received.iter().enumerate() {

@@ -107,7 +107,10 @@ fn a_local_network_with_members_can_have_short_shares() {
     // Each has then heard what the other reads.
     field.wait_for_state(&field.send(members, b"hello", &[]), "delivered");
     let body = seeded_bytes(32, 9 << 20);
-    let sent = members.wait_for_state(&members.send(field, &body, &[]), "delivered");
+    // During an election a member refuses, and says to try again.
+    let send = || run(&mut members.command(&["send", "--to", &field.name, "--key", "large"]), &body);
+    let id = crate::common::eventually("it is taken", || Some(send()).filter(|ran| ran.0.status.code() != Some(3)));
+    let sent = members.wait_for_state(&id.ok().stdout(), "delivered");
     assert!(sent["exposure"]["sharings"].as_array().unwrap().iter().all(|it| it["kind"] == "short"), "{sent}");
     assert!(field.run(&["recv"]).ok().0.stdout == body);
 }

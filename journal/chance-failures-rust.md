@@ -30,10 +30,35 @@ tokio wakes the watchers of a channel in a random order. The scheduler sorts tas
 
 Apart from the above and the two below, none failed: 8 runs of `tests/commands`, 5 of the API's tests, 5 of the lab's on real processes, 10 of the store's, and 26 to 42 of each small program.
 
-For a minute the machine had no threads left. One test of the store, one of lockstep and five cases of the disk's sweep failed with that error. Two more failures are not explained:
+For a minute the machine had no threads left. One test of the store, one of lockstep and five cases of the disk's sweep failed with that error. Two more failures had no known cause, and the next section follows them up:
 
 - `a_seed_replays_exactly` of lockstep differed once, across that minute. A traced node that cannot start a thread would take another path.
 - One later case of the same sweep waited 90 s for a delivery, and 271 runs of it and its neighbours passed. The workers that had panicked had left relays running, and all test networks have the same keys, so those may have reached a new network. Over 6,000 cases of the whole sweep passed in another process.
+
+## Forcing what a loop does not show
+
+A preloaded library held up any thread for up to 2 s, at one in 2,000 to 6,000 chances before and after its socket and `epoll` calls. That is enough for an election. The newer tests of real processes ran under it.
+
+| test | failed at | change |
+| --- | --- | --- |
+| `a_local_network_with_members_can_have_short_shares` | `send` was told to try another member, in 1 run of 30 | It repeats the send under one key while the exit code is 3. |
+| `keys_cursors_and_claims_hold…` | 503 in place of 409, in 1 run of 7. With that mended, `doctor` lacked a finding in 1 of 11. | It asks the same member again after a 5xx, under one key, and awaits each report of the loss. `Group::leader` awaits a leader. |
+
+The other 30 tests of members passed once under it. Many also take a member's first answer, so a leader that stands still for a second at that moment can still fail them.
+
+**Lockstep's replay** is explained. `clone` is left to Linux, and a node that exits with an error is started again. With one failed start of a thread, the seed passed with another trace. Files born at nanoseconds of 2, 3, 4 and 5 bytes gave one trace.
+
+**The sweep's undelivered case** is not. None of these brought it back:
+
+| guess | cases | slowest |
+| --- | --- | --- |
+| Relays have seen the offices' first start, whose stores the sweep deletes | 812 | 7 s |
+| The store's or the API's thread cannot start another, one time in three | 189 | 4 s |
+| Threads are held up, for at most 0.4 to 12 s at a time | 172 | 45 s |
+
+So held-up threads alone get halfway to the limit, which makes the load the likeliest cause.
+
+Of the store's newer tests, 21 passed 146 runs and 6 slower ones 72, in memory.
 
 ## Wrong guesses
 

@@ -249,10 +249,18 @@ fn keys_cursors_and_claims_hold_across_members_and_the_leaders_death() {
 
     let survivor = &members[(leader + 1) % 3];
     eventually("the loss shows", || (survivor.get("/v1/status")["group"]["failures_to_spare"] == 0).then_some(()));
-    assert!(survivor.run(&["status"]).ok().stdout().contains("one more failure would stop the office"));
-    assert!(findings(survivor).is_superset(&["member_down".into(), "no_failure_to_spare".into()].into()));
-    let metrics = String::from_utf8(survivor.http("GET", "/metrics", &[], b"").body).unwrap();
-    assert!(metrics.contains("\nsplitmesh_failures_to_spare 0\n") && metrics.contains("\nsplitmesh_serving 1\n"));
+    // While a survivor is held up there is no majority, and each says that instead.
+    eventually("status says so", || {
+        let ran = survivor.run(&["status"]);
+        (ran.0.status.success() && ran.stdout().contains("one more failure would stop the office")).then_some(())
+    });
+    let expected = ["member_down".into(), "no_failure_to_spare".into()].into();
+    eventually("doctor finds it", || findings(survivor).is_superset(&expected).then_some(()));
+    let metrics = eventually("the metrics show it", || {
+        let metrics = String::from_utf8(survivor.http("GET", "/metrics", &[], b"").body).unwrap();
+        (metrics.contains("\nsplitmesh_failures_to_spare 0\n") && metrics.contains("\nsplitmesh_serving 1\n"))
+            .then_some(metrics)
+    });
     for window in ["splitmesh_work_window_bytes ", "splitmesh_log_window_bytes "] {
         let bytes = metrics.lines().find_map(|line| line.strip_prefix(window)?.parse::<u64>().ok());
         assert!(bytes >= Some(16 << 10), "{window}in {metrics}");

@@ -65,3 +65,12 @@ Of the store's newer tests, 21 passed 146 runs and 6 slower ones 72, in memory.
 - That random keys fed the page counts. It was the clock.
 - That the limit lay at 268 ms, where nanoseconds take a fifth byte. A clock stopped at 100 ms already gives 24 of 96, and one at 300 ms gives 23.
 - That a file's time of birth, which the totals hold, would make lockstep vary. No trace showed it.
+
+## A second reading
+
+A reviewer (a model) who wrote none of these changes read them.
+
+- **The listing's new bound holds.** A store that reads one more span fails it with 29 pages, and one that ignores the summaries with 189.
+- **The failed read, the log's subscriber and the count of bytes are as strict,** by reading. The last is looser only by what passes while `ss` runs.
+- **Two tests of members are looser.** They repeat a request that got 503 or exit 3, as the guides tell clients to, and judge the first definite answer as before.
+  But `status`, `doctor` and the metrics are now awaited, so one that told of a lost member late would pass. No check as prompt was found that a held-up survivor cannot fail.

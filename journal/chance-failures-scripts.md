@@ -14,7 +14,7 @@ The last cause had been guessed before, and put down to earlier releases. It is 
 
 ## Bounds that looked near
 
-None was changed.
+None was changed at first. But four runs were too few for `index_memory`, which then failed in a whole run: [see below](#freed-memory-counted-as-the-index).
 
 | script | bound | measured |
 | --- | --- | --- |
@@ -80,3 +80,11 @@ A reviewer (a model) who wrote none of these changes read them. No verdict is we
 
 So that script no longer guards those lines. In one run's log, the members took no snapshot until their reads worked again. Which later change did that was not traced.
 `waiters_outlast_their_rivals` no longer needs its last two claims to be served in order. The guides promise no such order.
+
+## Freed memory counted as the index
+
+`index_memory` failed at 163 MB for its bound of 150. In 22 more runs it read 132 to 157, and four were over. 0.7 reads 132 to 151, so the chance is old.
+The office trims its heap once a minute, and the script usually ended before that. After the trim it read 112 or 113 in ten runs of ten.
+
+It now waits up to 90 s for the trim, and its bound is 128. So it is stricter on what the index keeps, and no longer bounds what is freed and still resident. It passes 10 of 10, and 0.4, which has the bug, fails with 198.
+The first guess was that merges of the index fall differently with random words. The figure after the trim rules that out.

@@ -8,9 +8,9 @@ import time
 import uuid
 
 from rig.network import Network
-from rig.verdict import CONTROL, run, say, until
+from rig.verdict import CONTROL, run, say, until, within
 
-COUNT, LIMIT_MB = 256, 150  # half as much again as the documented limit
+COUNT, LIMIT_MB = 256, 128  # a third over the documented limit
 
 
 def test():
@@ -29,10 +29,11 @@ def test():
     until(lambda: len(b.inbox()) == COUNT, 90, "the mail did not arrive", 0.5)
     before, began = b.memory_mb("VmRSS"), time.time()
     until(lambda: b.get("/v1/mail?folder=inbox").get("indexing") is False, 120, "the page did not answer")
+    took = time.time() - began
+    # What indexing has freed stays resident until the heap's next trim, within a minute. It varies by 30 MB.
+    within(lambda: b.memory_mb("VmRSS") - before <= LIMIT_MB, 90, 0.5)
     peak, now = (b.memory_mb(field) for field in ("VmHWM", "VmRSS"))
-    said = (
-        f"opening the page took {time.time() - began:.0f} s, and the office from {before} MB to {now} MB (peak {peak})"
-    )
+    said = f"opening the page took {took:.0f} s, and the office from {before} MB to {now} MB (peak {peak})"
     say(said)
     return now - before > LIMIT_MB and said
 

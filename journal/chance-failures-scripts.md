@@ -86,5 +86,5 @@ So that script no longer guards those lines. In one run's log, the members took 
 `index_memory` failed at 163 MB for its bound of 150. In 22 more runs it read 132 to 157, and four were over. 0.7 reads 132 to 151, so the chance is old.
 The office trims its heap once a minute, and the script usually ended before that. After the trim it read 112 or 113 in ten runs of ten.
 
-It now waits up to 90 s for the trim, and its bound is 128. So it is stricter on what the index keeps, and no longer bounds what is freed and still resident. It passes 10 of 10, and 0.4, which has the bug, fails with 198.
+It now waits up to 90 s for the trim, and its bound is 128. So it is stricter on what the index keeps, and looser on what is freed and still resident. A second reader asked for a bound on that, so the peak, which was 143 to 169 and had none, may be 256. It passes 10 of 10, and 0.4, which has the bug, fails with 198.
 The first guess was that merges of the index fall differently with random words. The figure after the trim rules that out.

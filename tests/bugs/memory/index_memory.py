@@ -35,7 +35,7 @@ def test():
     peak, now = (b.memory_mb(field) for field in ("VmHWM", "VmRSS"))
     said = f"opening the page took {took:.0f} s, and the office from {before} MB to {now} MB (peak {peak})"
     say(said)
-    return now - before > LIMIT_MB and said
+    return (now - before > LIMIT_MB or peak - before > 2 * LIMIT_MB) and said
 
 
 run(test)

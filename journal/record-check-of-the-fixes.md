@@ -1,7 +1,7 @@
 # The record check of the fixes
 
 An independent tester (a model) wrote a load script and a checker for 0.7, apart from the project's own. Another, which wrote none of the fixes, ported them and ran
-20 new seeds. [The patch](patches/record-0.8.patch) has the port, and the four scripts that traced its finds. It applies to the scripts as they were for 0.7, which are not in this repository.
+20 new seeds. [The patch](patches/record-0.8.patch) has the port as [a later check](record-check-0.8.md) left it, and the four scripts that traced its finds. It applies to the scripts as they were for 0.7, which are not in this repository.
 
 **It found two bugs, and both are fixed.** Only 8 of the 20 runs have no `BAD` line. Each other line is traced below. No run shows lost or altered mail, a second id or a leak, beyond what the promises admit after a disk goes back.
 

@@ -1,0 +1,171 @@
+# The record check of 0.8
+
+An independent tester (a model), which wrote none of the product, listed the promises, recorded what clients sent and got while nodes failed, and held each record against the list. It did so again after the last fixes.
+[The patch](patches/record-0.8.patch) has the scripts, and each run's whole line. It applies to the scripts for 0.7, which are not in this repository, and includes [the earlier port](record-check-of-the-fixes.md).
+
+**In 51 runs with 639,473 accepted messages, none was lost, altered, repeated without a mark or out of order, and no ledger passed its cap,** beyond what the promises admit after a disk goes back.
+It found [one open bug and one gap in the documents](#what-it-found). The rig spoiled one run, and part of another.
+
+## The promises
+
+The sources are the brief, the README, and the guides to the promises, the API, members, mailboxes and threats. The last column has the prefixes of the checker's lines.
+
+| promise | what the record must show | lines |
+| --- | --- | --- |
+| 1. Accepted mail is delivered once, or reported failed | Each 202 ends as collected, rejected or failed. Mail stays listed until it is collected, and never after. A refused send never arrives. | P3, P32, P36, P56 |
+| `failed` excludes delivery, and has a cause | No plain failure is shown. States only go forward. No deadline passes early, or over 3 s late. | P22, P23, P25 to P27, P30, W6 |
+| A repeat is marked, and a mark has a cause | Also after a rollback, an early offer, a claim, or a crash with held mail | P38 |
+| 2. The bytes are those that were sent | Bodies, ranges, authors and fields, with compression and without. No message that nobody sent. | P4, P42, F |
+| 3. No coalition sees over `z` shares | **New:** every ledger of the audit, worked out again from its lanes. Ledgers never change, and members agree on them. `exposure` and `audit check` fit. | Z, P12, P29, P173, A |
+| 4. Send order | For each pair, channel and priority, and within a batch | P20 |
+| 5. No weaker plan | **New:** every first wave outlasts six jammers. With 32 relays outside the largest operator, nothing new crosses and `can_send` is false. | Z, N |
+| Only the root chooses short shares | **New:** none under a full charter, and none for 0.7. After a return to full, short mail arrives only by a full sharing. `exposure` and the audit give the same kinds. | H |
+| Keys, batches and bulletins | One key gives one id, and other bytes 409. A batch is all or none. A bulletin stays in its group. | P18, P19, P67, G |
+| Lists, cursors and claims | Nothing is skipped or listed twice. One claim holds a channel, from its head. Leases and delays hold. | P28, P39, P40, P59, P60, P63, L |
+| Uploads, rejections and dates | Confirmed bytes stay. A rejection has its words. Dates and `after_ms` are true. | T, R, M |
+| Tokens | A token sees its own mail. A revoked one never works, and a live one is refused only after a disk went back. | S, P50 |
+| Members are one office | One's fault, disk or zone excuses nothing. All list alike. **New:** a rolling restart keeps the incarnation, marks nothing, and mail is accepted meanwhile. | P99, G, U, and all above |
+| A mailbox changes no promise | `held` is not `delivered`. Offices that are never on together settle their mail. | B, and all above |
+| Nothing is left, and no alarm is false | Bodies are erased, totals are zero, logs hide text, and no honest relay is shut out. **New:** no warning of a rollback without one, and no 507 with room. | E, P184, X, J, P55, V |
+
+### What a client's record cannot show
+
+| promise | why not | what checks it |
+| --- | --- | --- |
+| Shares go only where their ledger says, and relays only forward | The ledger is the office's own word. | [The lab's taps](../docs/internals/lab.md) and [the simulator](../docs/internals/simulator.md) |
+| Keys are fresh, `z` shares reveal nothing, and a mailbox reads nothing | Clients see no share. | The sharing's `secrecy` and `short` tests, and the simulator |
+| No short share leaves after a return to full | The record shows only that a full sharing was needed. | The simulator's `short` |
+| A share leaves only after its ledger is durable | A forgotten ledger leaves no trace at a client. | The simulator |
+| TLS, signatures, and bounds on thieves, memory and stalls | They need an attacker, a tap or a quiet machine. | The simulator's `hostile`, fuzzing, and [the benchmarks](../docs/performance.md) |
+
+These could be recorded, and were not: wrong clocks, revoked keys, mergers, a tighter policy, the anchor's loss, twins, members' backups, `--lose-mail`, `repair`, readers by `part`, the staff page and periods of days.
+Nor were the modes `damage`, `full`, `tight`, `sparse` and `growplain` run. Members of 0.8 were restarted in turn, but no later version exists to upgrade them to.
+
+## The runs
+
+Seven offices and 60 relays, or 19 to 21 offices with `strangers`, and 70 s of faults. The first office has three members, or five. In every run offices, members and relays are killed, stopped, paused or cut off, and the modes add to that.
+They were release builds without LTO, on 32 cores with a load of 20 to 470. So waits are not judged: mail had to settle, with 100 s of patience after its last progress. The longest drain took 37 s.
+
+The code was frozen at a03876cb, whose program is the same file as that of 0efb738b. 6b659f36 then added the cap on members' shards. Jammers always ran the lab's program of 7a617e75.
+No seed was run twice. A first trial of the unchanged scripts, on seed 9100 with `back=2`, had 2,560 messages and line g.
+
+| seed | commit | modes | faults | power cuts | accepted | shown | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9101 | 7a617e75 | `switch twobox starve` | 46 | 0 | 1,000 | 942 | spoiled in part: an office could start no thread, as the machine had 32,768 |
+| 9102 | 7a617e75 | `far=20 strangers=12` | 59 | 0 | 1,470 | 1,423 | holds |
+| 9103 | 7a617e75 | `old=245 upgrade=25 switch twobox` | 55 | 0 | 958 | 930 | a |
+| 9104 | 7a617e75 | `peak=1000` | 25 | 0 | 9,278 | 9,223 | holds |
+| 9105 | 7a617e75 | `rolling short jam` | 62 | 0 | 1,649 | 1,599 | b, c |
+| 9106 | 7a617e75 | `ext4 logs short twobox majority` | 72 | 33 | 1,272 | 1,224 | holds |
+| 9107 | 7a617e75 | `churn=1500 hoard ragged hubaway` | 87 | 0 | 11,139 | 8,949 | holds |
+| 9108 | 7a617e75 | `old=136 upgrade=13 twobox wide` | 53 | 0 | 4,166 | 4,038 | **gap 2** |
+| 9109 | 7a617e75 | `far=20 strangers=12 short jam` | 108 | 0 | 3,758 | 3,635 | holds |
+| 9110 | 7a617e75 | `five zones ext4 hubbox starve` | 88 | 49 | 3,509 | 3,399 | d |
+| 9111 | 7a617e75 | `peak=1000 rolling churn=600 short` | 33 | 0 | 42,548 | 42,502 | holds |
+| 9112 | 7a617e75 | `back=2,4 switch twobox thin=15000` | 101 | 0 | 3,848 | 3,342 | e |
+| 9113 | 7a617e75 | `peak=1500 five zones ext4` | 28 | 9 | 33,403 | 33,357 | holds |
+| 9114 | 7a617e75 | `far=20 strangers=12 old=245 upgrade=2 switch twobox` | 92 | 0 | 3,634 | 3,544 | holds |
+| 9115 | 7a617e75 | `short switch wide replace jam twobox hubaway` | 55 | 0 | 3,592 | 3,492 | holds |
+| 9116 | 7a617e75 | `short switch ext4 hubbox twobox majority` | 101 | 61 | 3,239 | 3,116 | f |
+| 9117 | 7a617e75 | `old=1235 upgrade=125 ext4 twobox churn=400` | 100 | 43 | 4,167 | 4,027 | holds |
+| 9118 | 7a617e75 | `far=40 strangers=14 ext4 twobox` | 151 | 88 | 2,975 | 2,865 | holds |
+| 9119 | 7a617e75 | `short eio power logs twobox` | 41 | 10 | 4,838 | 4,779 | holds |
+| 9120 | 7a617e75 | `gentle=12345 switch twobox hubaway` | 73 | 0 | 3,038 | 2,934 | holds |
+| 9121 | 7a617e75 | `peak=1500 churn=1900 hoard grow` | 28 | 0 | 23,094 | 23,043 | holds |
+| 9122 | 7a617e75 | `short switch apart=10 twobox` | 53 | 0 | 3,664 | 3,523 | holds |
+| 9301 | 0efb738b | `peak=1500 ext4` | 27 | 12 | 63,923 | 63,857 | holds |
+| 9302 | 0efb738b | `back=2,5 short twobox` | 76 | 0 | 4,779 | 4,425 | holds |
+| 9303 | 0efb738b | `five zones ext4 logs majority switch` | 125 | 67 | 3,593 | 3,472 | holds |
+| 9304 | 0efb738b | `peak=1500` | 27 | 0 | 118,209 | 118,182 | holds |
+| 9401 | a03876cb | `switch twobox jam wide` | 75 | 0 | 2,931 | 2,831 | holds |
+| 9402 | a03876cb | `far=20 strangers=12 ext4` | 98 | 59 | 3,535 | 3,462 | f, still `BAD` |
+| 9403 | a03876cb | `old=1245 upgrade=12 switch twobox` | 84 | 0 | 3,198 | 3,101 | holds |
+| 9404 | a03876cb | `peak=1500 ext4` | 31 | 15 | 30,076 | 30,035 | holds |
+| 9405 | a03876cb | `rolling peak=1000` | 33 | 0 | 22,815 | 22,760 | holds |
+| 9406 | a03876cb | `ext4 logs short twobox majority` | 103 | 43 | 2,822 | 2,721 | holds |
+| 9407 | a03876cb | `churn=1500 hoard ragged hubaway` | 77 | 0 | 6,951 | 5,842 | holds |
+| 9408 | a03876cb | `far=20 strangers=12 short jam` | 104 | 0 | 3,141 | 3,072 | holds |
+| 9409 | a03876cb | `five zones hubbox starve` | 91 | 0 | 3,278 | 3,114 | holds |
+| 9410 | a03876cb | `back=2,4 switch twobox` | 77 | 0 | 2,684 | 2,522 | **bug 1** |
+| 9411 | a03876cb | `old=36 upgrade=3 ext4 twobox churn=400 replace` | 67 | 25 | 3,842 | 3,749 | holds |
+| 9412 | a03876cb | `five zones peak=1500 short churn=600` | 25 | 0 | 15,124 | 15,038 | holds |
+| 9413 | a03876cb | `gentle=12345 switch twobox hubaway` | 66 | 0 | 2,524 | 2,416 | holds |
+| 9414 | a03876cb | `eio power logs twobox` | 49 | 8 | 3,185 | 3,106 | holds |
+| 9415 | a03876cb | `rolling short jam` | 93 | 0 | 3,887 | 3,770 | holds |
+| 9501 | 6b659f36 | `peak=1500 ext4` | 29 | 12 | 32,923 | 32,879 | holds |
+| 9502 | 6b659f36 | `rolling peak=1000 short` | 31 | 0 | 36,531 | 36,501 | holds |
+| 9503 | 6b659f36 | `five zones hubbox majority ext4 switch` | 100 | 51 | 4,569 | 4,435 | holds |
+| 9504 | 6b659f36 | `five zones peak=1500 churn=600` | 33 | 0 | 74,929 | 74,841 | holds |
+| 9505 | 6b659f36 | `old=14 upgrade=1 twobox jam` | 71 | 0 | 3,448 | 3,335 | holds |
+| 9506 | 6b659f36 | `far=20 strangers=12 grow` | 101 | 0 | 3,153 | 3,086 | holds |
+| 9601 | 6b659f36 | `back=4 switch twobox aim` | 79 | 0 | 3,179 | 3,076 | holds |
+| 9602 | 6b659f36 | `back=4 twobox aim` | 61 | 0 | 3,129 | 3,081 | holds |
+| 9603 | 6b659f36 | `back=4 switch twobox aim` | 83 | 0 | 3,499 | 3,402 | holds |
+| 9604 | 6b659f36 | `back=4 twobox aim` | 56 | 0 | 3,377 | 2,975 | spoiled: the script copied a store that did not exist yet, and left that office off |
+
+Mail that was not shown was cancelled or expired, or its sender went back. A letter is a line that is [traced below](#the-other-lines). Every record was judged again by the final checker.
+
+| variant | modes | reached, in all runs | from a03876cb on |
+| --- | --- | --- | --- |
+| Short and full shares | `short` | 155,144 and 525,138 ledgers | 77,600 and 220,088 |
+| A change of sharing with mail in flight | `switch` | 115 charters, and 108 short messages that only a full sharing could finish | 54 and 47 |
+| Mixed with 0.7, in offices and relays | `old`, `upgrade` | 12 offices upgraded under load | 4 |
+| Power cuts | `ext4`, `power` | 585, most by stopping a real ext4 without a flush | 213 |
+| Members fail at a peak, or restart in turn | `peak`, `rolling` | | 49 faults, at up to 3,071 accepted a second |
+| First contacts | `far`, `strangers` | 430, of which 182 surely had an early offer: the recipient showed mail while it was mute | 189 and 81 |
+| Many channels | `churn`, `hoard` | Up to 1,905 in a run | 1,338 |
+| Too few relays | `starve` | 7 spells of 11 s | 3 |
+
+A peak is as much as four clients can have accepted. The backlog at a fault was at most 1,810 messages, so **these hubs were busy, but not overloaded.**
+
+## What it found
+
+**1. A file failed needlessly, and its sender warned of a rollback that it never had. This is open.** On seed 9410, a file of 22 MB left in short shares, from a sender that had restarted since accepting it. A cancelled note followed in its channel.
+The sender was killed as the last piece arrived, and the file was collected. The recipient then went back to a copy, the root returned to full shares, and the recipient was wiped.
+Two seconds after both had started, the file read `failed`, as `incomplete` with `maybe_delivered`, and the sender logged `outbox_rolled_back`.
+
+Promise 1 allows that report. But a sender should send again what a recipient has lost, and the warning tells people to resend mail. The warning comes when a recipient has skipped a piece that is still owed.
+Only the last piece has a full rescue, and one piece has a sealed copy. **Why the new store skipped a piece is not known.** A receipt of the old store that settled only the earlier pieces is a guess.
+The patch's `file_after_a_wipe.py` tried mailboxes, a collect, a restart, a cancel, held mail and the change of sharing, and the file came again in all 12 rounds that it finished. Seeds 9601 to 9603 delivered 102 files to such a recipient, and none failed so. No other run has a false warning.
+
+**2. A sender on 0.7 does not mark held mail that comes directly.** After a recipient's crash, the guides promised that mark. [The fix](record-check-of-the-fixes.md#the-two-bugs) is the sender's, so a mix lacks it.
+Seed 9108 had four such messages, each shown once. The mailbox guide now says so. The checker admits it only where one of the two offices still runs 0.7.
+
+### The other lines
+
+| | line | cause | the checker now |
+| --- | --- | --- | --- |
+| a | Held mail has no sealed copy in its `exposure` | 0.7 counted none, as the changelog says. | Admits it for mail that 0.7 accepted |
+| b | An office that never crashed gets `cannot_tell` | The set-up stops `up` at once, with its relays. The doubt is dated before the load. | Admits only that date |
+| c | Mail is marked with no crash | A claim was repeated under its key after its lease. That is a second claim of the same name, so the mark is right. | Tells them apart by `attempts` |
+| d | 507 with 1.3 GB free | Up to 65 MB were queued as relays returned from too few, and room is set aside for keys of up to 30 times that. From the times and the code alone. It was seen in the counts. | Has a check, which admits that case |
+| e | An operator's most in `exposure` rose | A full rescue was wider than the short sharing, and that figure is of all sharings. | Lets it rise with any further sharing, and never fall |
+| f | A 500, or an `exposure` without its ledger | The request was under way as the script stopped that file system. | Admits the 500 |
+| g | 4 KB are in use at the end | A copy brought back an upload that was open. | Admits those uploads' bytes |
+
+One excuse is gone: with over 97 channels, mail could end as `delivered`.
+
+## Planted faults
+
+**In records.** There are 130 errors, of which 79 are new, so that every line of the checker that can say `BAD` has one. Each is caught. The record of seed 9401 shows 126, and has no case for the other four.
+That of 9410 shows 129. It misses a showing after a collect, at an office that went back. The checker admits much at such offices, so those runs prove less: on 9112 and 9601 it missed up to five, of which two were planted too early in the run.
+
+**In the product.** These are bugs of `crates/planted`, in a build of 7a617e75 that arms them.
+
+| bug | seed | caught as |
+| --- | --- | --- |
+| `ShortOutlivesPolicy` | 9201 | 7 short messages went on after a return to full. |
+| `EarlyOfferUnrecorded` | 9202 | 15 were shown again with no mark. |
+| `AcceptBeforeSync` | 9203 | 41 answers ran ahead of the store, such as mail shown after its collect. None was a lost message. |
+| `TooFewRelays` | 9204 | 2,229 ledgers passed the cap and lacked spare shares, and 303 messages crossed with too few relays. |
+| `SkipTagsAndDigest` | 9205 | 595 showings had other bytes or fields, and 76 were of mail that nobody sent. |
+| `ReleaseOutOfOrder` | 9206 | 7 came out of order. |
+| `BarrierSkipped` | 9207 | Members gave stale answers: unknown mail, missing mail, and mail after its collect. |
+| `TrustMailbox` | 9209 | 54 read `delivered`, and were in no inbox. |
+| `LoggedBeforeSecondCopy` | 9208, 9211 | **Missed twice** |
+| | 9212 | 50 failed as `corrupt`. |
+| `RetryOffLedger` | 9210 | **Missed,** as it must be: only a tap sees it. |
+
+The two misses showed that the rig was too kind. It wiped a member only once the office said that it could spare one, and with that bug the office seldom said so.
+With `peak` it now waits only for the last fault to heal, and then strikes whatever the office says. Seeds 9104 and 9113 had the kinder rig, as do all runs without `peak`.
+Until seed 9304, a fault could also come at the very end of its surge.

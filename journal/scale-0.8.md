@@ -266,3 +266,10 @@ workloads/variants.py ramp W --seed 85004 --load 25 --links 25 --members 6 --zon
 1. Bound the shards that one member takes, and count a full window of work as strain.
 2. Let the window of work allow for the time that a grant takes to be used, within memory.
 3. Find why a declared uplink falls, with the new metrics, on real processes behind late relays.
+
+## A fourth question for more machines
+
+With the cap on shards, does headquarters' backlog drain once the zone is back? And what are the figures of the final code?
+The pile-up needs six members that are near their limit, behind busy relays, and one machine does not hold that load. The cluster is the third run's, so that the two can be compared, and 368 cores were full in the first.
+
+Before the load starts, we test each member's machine for some seconds with all its cores busy, and replace it if its host takes over a fifth. Once the load has begun, the run counts. The seed is 86005.

@@ -217,8 +217,8 @@ No metric gives the shards, so their count is inferred from those rates.
 A member is strained when its commands take 150 ms longer than lately, and then passes a shard a second to one that is not. After the return the others' commits were slower than the leader's, so we think that all passed theirs to it.
 A full state machine makes no commit slow, since the window of work keeps the queue at the senders. So the leader had no reason to pass any back, and only a change of view or of owners spreads them again. It breaks R22. The rule is older than this version.
 
-[A patch](patches/cap-on-shards.patch) lets no member take more than one and a half times its even part. In its unit test the only calm member of six ends with 16 shards, against 59.
-It came after the last full run of the tests, has run nowhere else, and is not applied. It only bounds the harm: a full window of work should count as strain too.
+6b659f36 lets no member take more than one and a half times its even part. In its unit test the only calm member of six ends with 16 shards, against 59.
+[The fourth run](#the-fourth-answer) has it. It only bounds the harm: a full window of work should count as strain too.
 
 #### A declared uplink still walks down
 
@@ -261,15 +261,72 @@ The load rose evenly from nothing for 240 s, with no outage, on seed 85004. Ther
 workloads/variants.py ramp W --seed 85004 --load 25 --links 25 --members 6 --zones 3 --zone-delay-ms 10 --seconds 240
 ```
 
-### What to do next
-
-1. Bound the shards that one member takes, and count a full window of work as strain.
-2. Let the window of work allow for the time that a grant takes to be used, within memory.
-3. Find why a declared uplink falls, with the new metrics, on real processes behind late relays.
-
 ## A fourth question for more machines
 
 With the cap on shards, does headquarters' backlog drain once the zone is back? And what are the figures of the final code?
 The pile-up needs six members that are near their limit, behind busy relays, and one machine does not hold that load. The cluster is the third run's, so that the two can be compared, and 368 cores were full in the first.
 
 Before the load starts, we test each member's machine for some seconds with all its cores busy, and replace it if its host takes over a fifth. Once the load has begun, the run counts. The seed is 86005.
+
+### The fourth answer
+
+**Shards no longer piled up and all mail was read, but the backlog did not drain while the load lasted.** The targets for the wait were missed again. It is one run of 6b659f36 with thin LTO, and took 141 core-hours.
+
+We replaced no machine: in the test of 10 s no member's host took over 7%. That told us nothing, for once the load began the hosts of four took 29 to 37%. But in the first two dark minutes no survivor lost over 15% in the mean, where one had lost half in the third run.
+So the machines differ as well as the code, and the table does not show what the cap gained.
+
+| measure | target | second run | third | fourth |
+| --- | --- | --- | --- | --- |
+| cores for relays and offices | 368 | **512** | **512** | **512** |
+| breaches | 0 | 0 | 0 | 0 |
+| unread of 3.3 million | 0 | 0 | **121,174** | 0 |
+| longest stall, s: before the cut; after it | 10 | **13; 28** | **98; 268** or more | **95; 187** |
+| the same after the cut, between other offices | 10 | | **20** | **120** |
+| messages that stalled for over 10 s | 0 | **12,397** | **386,437** | **125,268** |
+| p99 over the floor in minutes 1 to 4 | 1.5 | **3.4, 2.7, 4.5, 3.7** | **55, 32, 8.3, 5.7** | **20, 6.6, 5.2, 4.1** |
+| in minutes 5 to 7 | 1.5 | **10, 45, 5.5** | **391, 512, 533** | **5.6, 13, 34** |
+| in minutes 8 to 10 | 1.5 | **12, 2.2, 5.2** | **infinite** | **219, 245, 148** |
+| p50, ms | | 225 | 324 | 326 |
+| p50 to `accepted` at headquarters, ms: all; before the cut | 45 | **104; 88** | **258; 181** | **245; 171** |
+| a member's peak memory, MB | 512 | 434 | **533** | 485 |
+| % idle, and taken by the host: relays' machines | | 26, 16 | 16, 24 | 17, 24 |
+| offices' | | 41, 11 | 29, 13 | 33, 13 |
+
+**That none was unread was close.** The last message was read 21.5 s after the load had ended. At 20 s, when the lab stops its senders, 772 were still on their way. Its readers go on for some seconds more, as in every run.
+
+Of the stalls over 10 s between other offices, over four fifths had an end on one machine, which lost 43% to its host and was 4% idle. Without it the longest was 17 s before the cut, and 46 s after.
+
+#### The backlog
+
+The zone is dark from 240 to 480 s, and the load ends at 600. Rates are of the 20 s before.
+
+| at, s | 240 | 320 | 420 | 480 | 500 | 540 | 600 | 610 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thousands on their way to headquarters | 0.4 | 1.2 | 5.3 | 20.7 | 26.5 | 22.5 | 18.8 | 2.8 |
+| from it | 0.2 | 0.4 | 0.8 | 7.1 | 9.4 | 10.5 | 8.4 | 3.8 |
+| read by it, MB/s of about 110 offered | 110 | 110 | 109 | 68 | 81 | 114 | 117 | |
+| read from it, of about 39 | 41 | 38 | 38 | 23 | 27 | 36 | 46 | |
+
+- **Four members kept up for 80 s, and nearly for 100 more.** Then the hosts of two took a third of their processors, commits took 0.3 to 0.8 s, and all four windows of work were full. The cap does nothing for that.
+- **With six again it read 113 to 124 MB/s, where the third run fell to about 50.** That is a twentieth more than was offered, so the backlog would have lasted about five minutes more. Most windows of work stayed full, and two members' hosts took up to half.
+- **Declared uplinks walked down again.** From 440 to 580 s two members sent at 1 to 11 MB/s of their 208, and a third fell to 14 later. Headquarters' own mail backed up from then on, and had the stall of 187 s. A low rate is no strain either, so they kept shards.
+
+#### What the cap does
+
+`GET /v1/parts` lists each member's shards, which we had overlooked in the third run. This time we read it every second.
+The most that one member held was 24 among four owners, which is the cap, and **18 among six, where the cap is 16.** Each giver checks it against its own map, before the log, so several can pass a shard to one taker at once.
+
+An independent tester (a model) worked out the rest from the code. The cap only withholds a proposal, so it touches no promise.
+
+| owners | 2 | 3 | 4 | 6 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| the cap | 48 | 32 | 24 | 16 | 6 |
+| shards that one strained member keeps, if the others are calm | **16** | 1 | 1 | 1 | 1 |
+
+Keeping 16 is the cap's cost, and three members pay it while one is down. It was not measured. A member with a slow or full disk still gives up all its shards, by another path. A restart spreads them evenly, as the cut and the return did here.
+
+## What to do next
+
+1. Find why a declared uplink falls, with the new metrics, on real processes behind late relays. It did so in each run that recorded rates.
+2. Let the window of work allow for the time that a grant takes to be used, within memory.
+3. Count a full window of work, or a fallen rate, as strain.

@@ -5,6 +5,7 @@ An independent tester (a model), which wrote none of the product, listed the pro
 
 **In 51 runs with 639,473 accepted messages, none was lost, altered, repeated without a mark or out of order, and no ledger passed its cap,** beyond what the promises admit after a disk goes back.
 It found [one open bug and one gap in the documents](#what-it-found). The rig spoiled one run, and part of another.
+[A second reading](#a-second-reading-of-the-checker) found that in the seven runs where a recipient goes back, the checker can excuse a repeat with no mark that the promises do not.
 
 ## The promises
 
@@ -121,11 +122,11 @@ A peak is as much as four clients can have accepted. The backlog at a fault was 
 ## What it found
 
 **1. A file failed needlessly, and its sender warned of a rollback that it never had. This is open.** On seed 9410, a file of 22 MB left in short shares, from a sender that had restarted since accepting it. A cancelled note followed in its channel.
-The sender was killed as the last piece arrived, and the file was collected. The recipient then went back to a copy, the root returned to full shares, and the recipient was wiped.
+The sender was killed as the last piece arrived, and the file was rejected. The recipient then went back to a copy, the root returned to full shares, and the recipient was wiped.
 Two seconds after both had started, the file read `failed`, as `incomplete` with `maybe_delivered`, and the sender logged `outbox_rolled_back`.
 
 Promise 1 allows that report. But a sender should send again what a recipient has lost, and the warning tells people to resend mail. The warning comes when a recipient has skipped a piece that is still owed.
-Only the last piece has a full rescue, and one piece has a sealed copy. **Why the new store skipped a piece is not known.** A receipt of the old store that settled only the earlier pieces is a guess.
+Only the last piece has a full rescue, and one piece has a sealed copy. The first guess was that a receipt of the old store had settled only the earlier pieces. [The trace](#the-cause-of-bug-1) points to the rejection's words.
 The patch's `file_after_a_wipe.py` tried mailboxes, a collect, a restart, a cancel, held mail and the change of sharing, and the file came again in all 12 rounds that it finished. Seeds 9601 to 9603 delivered 102 files to such a recipient, and none failed so. No other run has a false warning.
 
 **2. A sender on 0.7 does not mark held mail that comes directly.** After a recipient's crash, the guides promised that mark. [The fix](record-check-of-the-fixes.md#the-two-bugs) is the sender's, so a mix lacks it.
@@ -139,11 +140,73 @@ Seed 9108 had four such messages, each shown once. The mailbox guide now says so
 | b | An office that never crashed gets `cannot_tell` | The set-up stops `up` at once, with its relays. The doubt is dated before the load. | Admits only that date |
 | c | Mail is marked with no crash | A claim was repeated under its key after its lease. That is a second claim of the same name, so the mark is right. | Tells them apart by `attempts` |
 | d | 507 with 1.3 GB free | Up to 65 MB were queued as relays returned from too few, and room is set aside for keys of up to 30 times that. From the times and the code alone. It was seen in the counts. | Has a check, which admits that case |
-| e | An operator's most in `exposure` rose | A full rescue was wider than the short sharing, and that figure is of all sharings. | Lets it rise with any further sharing, and never fall |
+| e | An operator's most in `exposure` rose | A full rescue was wider than the short sharing, and that figure is of all sharings. | Lets it rise with any further sharing |
 | f | A 500, or an `exposure` without its ledger | The request was under way as the script stopped that file system. | Admits the 500 |
 | g | 4 KB are in use at the end | A copy brought back an upload that was open. | Admits those uploads' bytes |
 
 One excuse is gone: with over 97 channels, mail could end as `delivered`.
+
+## A second reading of the checker
+
+Another independent tester (a model), which wrote none of those changes, held each against the README and the promises. It read the patch and the product, and planted errors in the record of seed 9410, the only one that was kept. It ran no network.
+
+**None of the eight changes can hide a lost message, other bytes or a repeat with no mark.** Five excuse more than their cause needs.
+
+| | does it excuse only what is admitted? | what it could hide |
+| --- | --- | --- |
+| a | Nearly. The changelog exempts copies from before 0.8, but the checker goes by when the mail was accepted. | A missing count of a copy that 0.8 sealed of 0.7's mail. Its ledger is still checked. |
+| b | Yes. The operations guide names a run with no link. The doubt must be there before the load, and a later one would move its date. | Nothing |
+| c | Yes. A key holds for `lease_s`, and the mark is set on what an earlier claim had. The earlier lease must still have ended. | Nothing. It only allows a mark, and other lines demand one. |
+| d | The check is new, and promise 5 allows a refusal. But with `ext4` it admits any office's 507 while relays are scarce and for 15 s after, whatever is queued. The cause is still inferred. | A needless refusal. A refused send that arrives is still `BAD`. |
+| e | A rise is right. But it sorts answers by their count of sharings, and not by time, so it would let the figure fall with that count. A planted fall was missed. | An `exposure` that forgets a sharing. The audit's own checks remain. In seed 9410 none of 1,702 messages from sound disks has a fall. |
+| f | Yes. It needs `ext4`, an I/O error, and a kill of that node during the request or half a second before. A 500 accepts nothing. | Nothing |
+| g | Uploads do last a day. But it also counts those that began after the copy was made, and each at its whole length. | So many bytes left unerased at an office that went back. Counts of messages must still be zero. Seed 9410 has no such allowance, and 200 planted blocks were caught. |
+| gap 2 | **No.** Only the mailbox guide exempted a sender on 0.7, and the promises did not. The checker also exempts a recipient on 0.7, by either route. | Only a missing mark on a first showing, at an office that never went back. But that mark guards against [a real repeat](record-check-of-the-fixes.md#the-two-bugs), which a mix with 0.7 still allows. No run had both `old` and `back`. |
+
+**The `BAD` line of seed 9402 is rightly kept.** The rig caused the failed read, but the answer is the product's. If a ledger cannot be read, `of_message` in `crates/api/src/outbox/exposure.rs` answers 200 with the figures of the first sharing, by the rules of its time.
+That leaves out rescues, sealed copies, a later merger and `kind`. Only the absence of `sharings` shows it, and the API guide does not say so. It leaks nothing, and is now a known issue. That record was not kept, so this rests on the code and on the account above.
+
+**An older excuse is wider than any of these.** The line `P38 shown again unmarked` is `KNOWN`, as it was for 0.7, if both offices ever went back, or if the recipient has a mailbox and ever went back to a copy or a snapshot.
+The promises now give the mark in both cases, but for a stopped office's snapshot whose undone run the relays never heard of. So in the seven runs with `back`, "holds" does not show that every repeat was marked.
+Seed 9410 has no such line, even as `KNOWN`. The other six cannot be judged again. The next check should narrow that excuse first.
+
+## The cause of bug 1
+
+**A rejection's words settle a file's earlier pieces without its last.** The same reader traced this from the record and the code. It has not been reproduced.
+
+The record and the logs show this. Times are seconds into the run.
+
+| time | what happened |
+| --- | --- |
+| 78.55 | The sender is killed. The file has six pieces. Its `after_ms` never has a `delivered`, so the sender had not heard of the last. |
+| 78.57 to 78.85 | The recipient lists the file, is told to stop, and **rejects** it, with the text `never`. |
+| 79.98 | The recipient, still stopping, reaches the mailbox, whose pause has just ended. |
+| 80.17 and 86.43 | It goes back to a copy, and is then wiped. |
+| 86.25 | The sender starts. Of the six pieces, only the last ever has a full rescue. One has a sealed copy. |
+| 88.55 | The file fails, and the warning comes in the same instant. |
+
+The code shows each of these steps. That they are what happened is inferred, since no log names a parcel or a piece.
+
+1. The recipient rejects every piece (`store/inbox.rs`). As it stops, it leaves a receipt and the words at the mailbox.
+2. The sender drops the receipt, since that store has ended (`Outbox::on_receipt`). **Words name no store, so they still count** (`open_parcel`).
+3. `Queue::on_words` settles those of the positions that it knows were delivered. That is the first five pieces. The last stays pending, and the five can no longer be sent.
+4. The next offer owes only the last piece, which is rescued since the charter is now full. The new store skips the five, finds the sixth `Stray`, and skips that too.
+5. `record` sees a skip of a piece that is owed and was never delivered, in a queue of an ended incarnation. It takes that for its own rollback, and warns. The store fails the file as `incomplete`.
+
+That fits the one rescue and the one copy. It also explains the misses: `file_after_a_wipe.py` collects and never rejects, and the explorer rejects nothing. The simulator's checker would also allow `incomplete` once a recipient has gone back.
+Short shares and the cancelled note play no part. A kill and a mailbox only widen the window in which words come without their ack, and one loss of the recipient's store is enough. The warning needs a sender that has restarted since it accepted the file.
+
+**By the code, this path loses no mail silently and breaks none of the five promises.**
+
+- Words exist only once an application has turned down the whole file. So it cannot strike a file that nobody has seen. A plain collect sends no words, and a receipt of an ended store counts for no piece.
+- Clients see only the last piece, which stays pending until it fails. It has left, and no store that lost the file can vouch for the run that showed it, so [it is in doubt](../docs/internals/protocol.md#marks) and reads `maybe_delivered`.
+- A stray piece is never shown, and later mail goes on in order.
+
+The harm is a misreport. The sender never sees the rejection or its text, and may send a file that was turned down. The warning changes no state, but its advice is to send mail again, and that would come under new ids.
+
+**The smallest fix** is in `Queue::on_words`: leave out each run of `inner_pieces` whose last piece is unsettled and is not settled by the same words. The recipient tells unheard words again, and a new store gets the whole file, marked.
+It changes neither the wire nor the store. To drop the words of an ended store instead would need a new field, and to mute the warning would leave the failure.
+Its test would lose the last piece's ack, reject the file, let the words through, and wipe the recipient. Neither is written, since the code was frozen. The explorer should also reject some mail.
 
 ## Planted faults
 

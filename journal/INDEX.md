@@ -27,7 +27,12 @@ Each replaces what earlier pages say of its subject.
 | [cold-code](cold-code.md) | A message's CPU is mostly cold misses: huge pages, skipped turns, and what binds |
 | [invitations](invitations.md), [support](support.md) | Joining through a listener that nobody trusts; asking another office in shares |
 | [second-growth-of-0.8](second-growth-of-0.8.md) | What testers found in the later changes, and tests that pass by their seed |
-| [scale-0.8](scale-0.8.md), [slow-commits](slow-commits.md) | Twenty million an hour on many machines, and two collapses that it showed |
+| [scale-0.8](scale-0.8.md), [slow-commits](slow-commits.md) | Twenty million an hour on many machines, a rising load, and the collapses that they showed |
+| [stalled-members](stalled-members.md) | A member that stalls, and the window on the log |
+| [ten-times-the-offices](ten-times-the-offices.md) | What grows with 30,000 offices and 6,000 relays |
+| [results-0.8](results-0.8.md) | Every timed run of the finished version, beside 0.7 and `baseline` |
+| [record-check-0.8](record-check-0.8.md), [sweeps-0.8](sweeps-0.8.md) | Clients' records under faults after the last fixes; which sweeps ran whole |
+| [chance-failures](chance-failures.md) | Why whole runs of CI failed, with pages on [scripts](chance-failures-scripts.md), [Rust](chance-failures-rust.md) and [browsers](chance-failures-browser.md) |
 | [patience-after-a-cut](patience-after-a-cut.md) | What the slowest mail waits for when three faults meet |
 | [early-offer](early-offer.md), [prices-on-fast-paths](prices-on-fast-paths.md) | A first contact's offer goes ahead of the challenge; narrower plans, built and taken out |
 | [short-shares](short-shares.md) | What sharing only a key gains, and how that choice is signed so that 0.7 bears it |

@@ -5,7 +5,7 @@
 
 ## Method
 
-Four virtual AMD EPYCs of 32 cores and 128 GiB ran nothing else, on hosts with other tenants. No run failed to end, and none is left out.
+Five virtual AMD EPYCs of 32 cores and 128 GiB ran nothing else, on hosts with other tenants. No run failed to end, and none is left out.
 
 | machine | 0.8 | what |
 | --- | --- | --- |
@@ -13,11 +13,12 @@ Four virtual AMD EPYCs of 32 cores and 128 GiB ran nothing else, on hosts with o
 | B | 7a617e75 | `hub-part` beside older builds |
 | C | eddecf20 | outages, key ahead, idle bytes, NATS, members' costs |
 | D | a03876cb | the mission in three versions, short shares, warm, more load, more hub cases |
+| E | 7f25d619 | a large file, channels |
 
 0.8 is plain `cargo build --release`. 0.7 (aee0668b) has the same profile and 0.8's shaper. `baseline` (40e1f5a) has the same profile and its own shaper. All played 0.8's workloads.
 The mission is `workloads/where_time_goes.py`, with bytes and memory taken from the same record. NATS's trials were called one by one, to give them new seeds. Disks were first written over with 40 GiB, at 809 MB/s on A.
 
-**Not timed again:** long polls (97feed7b), and files, channels, backlogs and clients (60285b49, and c3ca48b7 for channels). [Their runs](where-the-time-goes.md) precede the last changes to memory. Nothing here has the cap on members' shards, 6b659f36.
+**Not timed again:** long polls (97feed7b), and backlogs and clients (60285b49). [Their runs](where-the-time-goes.md) precede the last changes to memory. No figure of members here has the cap on members' shards, 6b659f36.
 0.6's rates of 2 to 12 members on many machines left the performance page, and are in [its results](results-0.6.md#members).
 
 ## The mission
@@ -121,6 +122,7 @@ After too few relays, the last pair took 5.4, 8.6 and 18.9 s, and 3, 9 and 4% of
 
 - **The jam** (A, 95001 to 95003): 6.5, 1.5 and 2.1 s after a silent operator, where c0c6ce00 had 0.9 to 1.9. The 6.5 was not traced. After a dip, 7.3, 6.1 and 8.9.
 - **Syncs of 50 ms** (A): unchanged, at 205 to 206 ms and 3,612 to 3,803 notes a second.
+- **1 GiB** (E): 11.5, 10.8 and 9.8 s, beside synced copies of 0.5 to 0.7. **80 notes** took 32, 21 and 31 ms on one channel, and 32, 22 and 30 on 80.
 - **A lone note** cost 5.27, 5.29 and 5.27 bytes a byte on A, against the published 4.65. We suspected key ahead. But 0.7 gave 5.27 too, and the old figure was of 120 relays, where the script's default is 60.
   With 120 it is 4.67 three times, counted on a busy machine at 7a617e75 without LTO. A form of 1.7 MB costs 2.85 MB there, and 4.8 to 4.9 with 60. The script misses most of its first note, and takes the median of nine.
 

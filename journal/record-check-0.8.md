@@ -5,7 +5,8 @@ An independent tester (a model), which wrote none of the product, listed the pro
 
 **In 51 runs with 639,473 accepted messages, none was lost, altered, repeated without a mark or out of order, and no ledger passed its cap,** beyond what the promises admit after a disk goes back.
 It found [one open bug and one gap in the documents](#what-it-found). The rig spoiled one run, and part of another.
-[A second reading](#a-second-reading-of-the-checker) found that in the seven runs where a recipient goes back, the checker can excuse a repeat with no mark that the promises do not.
+[A second reading](#a-second-reading-of-the-checker) found that in the seven runs where a recipient goes back, the checker could excuse a repeat with no mark that the promises do not.
+[Ten more runs without that excuse](#rollbacks-again-with-no-excuse) had 1,513 repeats after a rollback, and each was marked. They found a second gap in the documents.
 
 ## The promises
 
@@ -168,7 +169,50 @@ That leaves out rescues, sealed copies, a later merger and `kind`. Only the abse
 
 **An older excuse is wider than any of these.** The line `P38 shown again unmarked` is `KNOWN`, as it was for 0.7, if both offices ever went back, or if the recipient has a mailbox and ever went back to a copy or a snapshot.
 The promises now give the mark in both cases, but for a stopped office's snapshot whose undone run the relays never heard of. So in the seven runs with `back`, "holds" does not show that every repeat was marked.
-Seed 9410 has no such line, even as `KNOWN`. The other six cannot be judged again. The next check should narrow that excuse first.
+Seed 9410 has no such line, even as `KNOWN`. The other six cannot be judged again.
+
+## Rollbacks again, with no excuse
+
+A third tester (a model) took that excuse out, and ran ten new seeds on the release program of the final code, which last changed in 6b659f36.
+A record cannot show whether the relays heard of an undone run, so every unmarked repeat is now `BAD`, to be judged by hand. The mark is also demanded after any rollback, whatever the cursor's incarnation.
+
+**None of 1,513 messages that were shown again after 68 rollbacks lacked its mark.** Of 62,165 accepted messages, none was lost, altered or out of order beyond what the promises admit.
+
+Most repeats prove little, since a start marks all that is in the inbox. So the table also counts those that **came again**: they were sent after the copy was made, or the disk was wiped, and the first run after the rollback showed them.
+Of those, **both** counts mail whose sender also went back in between, and **mailbox** counts mail whose recipient has one and went back to a copy or a snapshot. These are the two kinds that were excused, and they overlap.
+
+| seed | modes, all with `twobox` | rollbacks | accepted | repeats | came again | both | mailbox | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9701 | `back=2,4` | 8 | 5,404 | 342 | 37 | 0 | 1 | holds |
+| 9702 | `back=4,5 short` | 7 | 6,178 | 62 | 6 | 0 | 6 | holds |
+| 9703 | `back=2,4,5 switch` | 5 | 4,667 | 110 | 4 | 0 | 0 | holds |
+| 9704 | `back=3,4,5` | 8 | 6,873 | 48 | 4 | 0 | 3 | holds |
+| 9705 | `back=2,4 short together` | 11 | 7,309 | 429 | 163 | 16 | 3 | holds |
+| 9706 | `back=4,5 together` | 6 | 6,679 | 68 | 11 | 10 | 7 | **gap 3**, still `BAD` |
+| 9707 | `back=3,4,5 short together` | 9 | 6,241 | 36 | 19 | 10 | 11 | holds |
+| 9708 | `back=2,5 switch together` | 8 | 6,121 | 321 | 79 | 12 | 14 | holds |
+| 9709 | `back=4,5 short together` | 1 | 6,414 | 86 | 0 | 0 | 0 | holds, and proves little |
+| 9710 | `back=3,4,5 together` | 5 | 6,279 | 11 | 7 | 3 | 3 | holds |
+| all | | 68 | 62,165 | 1,513 | 330 | 51 | 48 | |
+
+Chance gave no case of both in the first four runs. So the new mode `together` puts a sender back to when mail waited, and its recipient to before that mail came. Office 3 is the mailbox.
+No run aimed at the admitted case of an unnoticed snapshot. None mixed in 0.7, or cut power.
+
+**The check can fail.** In the records of 9705 and 9706, the mark was taken off one real repeat of each kind. The old checker called all four `KNOWN`, and the new one calls them `BAD`.
+Of all 133 planted errors, the record of 9705 shows 131, and has no case for one. It misses `P38 held through a crash`, which needs a killed office with a mailbox that never went back. That run has none, and the record of 9701 shows it.
+
+| excuse | now |
+| --- | --- |
+| Mail out of order, or shown though it failed, at a recipient with a mailbox | It needs a snapshot, and a mailbox that went back too. No run used it. |
+| a | Unchanged. The record does not say when a copy was sealed. |
+| d | Only at offices on the small disks of `ext4`. It still ignores what is queued, and no new run had `ext4`. |
+| e | A figure or a count of sharings that falls with time is `BAD`. A planted fall is caught. |
+| g | Only uploads that began before the copy was made. Each still counts at its whole length. |
+
+**Gap 3. After a sender's rollback, collected mail can read `unconfirmed` within seconds.** On seed 9706 three messages were delivered, and then collected during a run of their sender that was undone 4 s later. They ended as `delivered`, with `unconfirmed`.
+The promises admit that only after 64 later messages, or once the channel is "long forgotten". The recipient had shown mail of that sender in 87 queues, so it was past the 64 at which it forgets settled cursors.
+`Watermark::note_collected` keeps no digest of a cursor that has had a rejection, and this one had six. That fits, but is inferred from the code and was not reproduced.
+Each message was collected once, and `delivered` is true, so none of the five promises is broken. It is now [a known issue](../docs/known-issues.md#smaller).
 
 ## The cause of bug 1
 
@@ -210,7 +254,7 @@ Its test would lose the last piece's ack, reject the file, let the words through
 
 ## Planted faults
 
-**In records.** There are 130 errors, of which 79 are new, so that every line of the checker that can say `BAD` has one. Each is caught. The record of seed 9401 shows 126, and has no case for the other four.
+**In records.** Before [the last ten runs](#rollbacks-again-with-no-excuse) added three, there were 130 errors, of which 79 were new, so that every line of the checker that could say `BAD` had one. Each was caught. The record of seed 9401 shows 126, and has no case for the other four.
 That of 9410 shows 129. It misses a showing after a collect, at an office that went back. The checker admits much at such offices, so those runs prove less: on 9112 and 9601 it missed up to five, of which two were planted too early in the run.
 
 **In the product.** These are bugs of `crates/planted`, in a build of 7a617e75 that arms them.

@@ -25,7 +25,13 @@ No cause was a loss or a wrong answer of the product's. A second reader (a model
 Most causes need a thread or a node to be late. With a script for each core and other work beside it, 100 to 500 threads were runnable on 32 cores.
 CI now runs five scripts for eight cores, then `cargo test` alone, and then the browsers beside the outside check.
 
-RESULT
+| whole run | the scripts | `cargo test` | browsers | in all | failed |
+| --- | --- | --- | --- | --- | --- |
+| A script for each core, in a fresh clone, with other work beside it | 948 s | 972 s | 642 s, beside it | 2,310 s | `index_memory` |
+| Fewer at once, with a warm build and little beside it | 1,384 s | 729 s | 434 s | 2,590 s | none |
+
+During the scripts 20 threads were now runnable in the mean, and two thirds of the cores idle. One run of each does not show what that gains.
+**It misses the target of 35 minutes:** 43 with a warm build, and about 49 with none. A failed run costs more than the difference. More scripts at once would probably do, and were not tried.
 
 ## What failed
 
